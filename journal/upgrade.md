@@ -102,13 +102,13 @@ adopting-kernel-routes.md and helping-a-restart.md have those of graceful restar
 | timer or flag | why no invariant would do |
 | --- | --- |
 | 30 s for an obstacle to pass, with a look every 5 ms | A link can flap for ever, and the operator needs an answer. Looking spares each obstacle a way to report its end |
-| 3 s for a calm moment after the last obstacle | None is needed for the promises. A handover ends holds early, so it prefers a moment without any, but churn may leave none |
+| 3 s for a calm moment, not counting the time of obstacles | None is needed for the promises. A handover ends holds early, so it prefers a moment without any, but churn may leave none |
 | At least 10 s for a rehearsal | A program that hangs cannot be told from a slow one |
 | A pause within promise 2, and at most 25 s | `kestrelctl` must still be waiting |
 | The new program gets half of what is left | The old one needs the other half to take over again |
 | The kernel's writer is awaited only while two loads would still fit | Another program can hold Linux's routing lock for any time |
 | 2 µs for each kernel route, in the estimate of the pause | A rehearsal leaves the kernel out |
-| No upgrade for 5 s after a session's loss, while the table is unsettled | Promise 2 has no time left for a pause |
+| No upgrade for 5 s after a session's loss, while the table is unsettled, unless promise 2 still leaves 5 s for a pause | After the hold timer has expired, it has no time left for one |
 | A KEEPALIVE every second of the pause | It suits any hold time |
 | The `?` of an optional record | A downgrade must know what it may drop |
 | A stray kernel route is ignored in an upgrade, but makes a restart an ordinary one | Only at a restart can it mean that `metric` was edited |

@@ -12,6 +12,19 @@ constexpr Duration time_to_repair = Seconds{5};
 // A neighbor that takes longer is stuck, and must not keep us from an upgrade.
 constexpr Duration longest_handshake = Seconds{10};
 
+// If others may have yet to hear that its session was lost: by when routing must go on for that.
+// It is the present if we cannot tell, or if the kernel may still use those routes.
+Instant resumption_after_loss(const Router& router, const Neighbor& neighbor) {
+  const std::optional<Instant> lost = neighbor.history().last_down;
+  if (!lost || router.time() >= *lost + time_to_repair || router.is_table_settled()) return never;
+  const auto& sources = router.rib().table().sources;
+  if (neighbor.is_established() || neighbor.slot() >= sources.size() ||
+      (router.kernel() != nullptr && !router.kernel()->has_caught_up()))
+    return router.time();
+  const Source& source = sources[neighbor.slot()];
+  return source.last_heard + source.grace - time_to_repair / 2;
+}
+
 std::optional<std::string_view> obstacle_at(const Router& router, const Neighbor& neighbor) {
   const std::optional<Instant> confirming = neighbor.session().confirming_since();
   if (confirming && router.time() < *confirming + longest_handshake)
@@ -19,8 +32,7 @@ std::optional<std::string_view> obstacle_at(const Router& router, const Neighbor
   if (neighbor.is_restarting()) return "is restarting";
   if (neighbor.is_suspect()) return "has a suspect link";
   if (neighbor.is_within_a_message()) return "has sent a long message that is being read";
-  const std::optional<Instant> lost = neighbor.history().last_down;
-  if (lost && router.time() < *lost + time_to_repair && !router.is_table_settled())
+  if (resumption_after_loss(router, neighbor) < router.time() + time_to_repair)
     return "has just lost its session";
   return std::nullopt;
 }
@@ -84,6 +96,7 @@ bool is_calm(const Router& router) {
 Instant latest_resumption(const Router& router) {
   Instant latest = router.time() + std::chrono::minutes{1};  // promise 3
   for (const auto& neighbor : router.neighbors()) {
+    latest = std::min(latest, resumption_after_loss(router, *neighbor));
     const Connection* connection = neighbor->session().established();
     if (connection == nullptr) continue;
     const Duration hold_time = connection->agreement.hold_time;
@@ -125,6 +138,7 @@ std::vector<std::string> load(Router& router, Loader& state, Instant now,
   std::uint64_t changes = router.change_count();
   state("changes?", changes);
   router.rib().installer().feed().set_change_count(changes);
+  router.clear_history();  // or every route would seem to have been announced just now
   return differing;
 }
 

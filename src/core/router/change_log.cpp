@@ -24,6 +24,14 @@ void ChangeLog::set_budget(std::size_t bytes) {
   forget_surplus();
 }
 
+void ChangeLog::clear(Instant now) {
+  const std::size_t budget = budget_;
+  set_budget(0);
+  set_budget(budget);
+  horizon_ = now;
+  bytes_this_second_ = 0;
+}
+
 Event& ChangeLog::open(Event event) {
   event.bytes = static_cast<std::uint32_t>(size_of(event));
   bytes_ += event.bytes;

@@ -23,6 +23,7 @@ class Historian : private TableObserver, private NeighborObserver {
   ~Historian() override = default;
 
   [[nodiscard]] const ChangeLog& log() const { return log_; }
+  void start_afresh(Instant now) { log_.clear(now); }
 
  private:
   struct Key {

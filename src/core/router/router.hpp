@@ -76,6 +76,7 @@ class Router {
     return parts_.rib.installer().feed().change_count();
   }
   [[nodiscard]] const ChangeLog& change_log() const { return historian_.log(); }
+  void clear_history() { historian_.start_afresh(now_); }
   [[nodiscard]] const ImportProfile& import_profile(Slot slot) const {
     return parts_.rib.import_profile(slot);
   }

@@ -68,20 +68,24 @@ class Command::Attempt {
   // It returns only to be called again.
   void advance(Instant now) {
     router_.set_time(now);
+    const Duration since_last_look = now - std::exchange(last_look_, now);
     if (rehearsal_) watch_rehearsal(*rehearsal_, now);
     if (rehearsal_) return;
     if (rehearsed_settings_ != router_.settings().config) times_.reset();
     if (const std::optional<std::string> what = obstacle(now)) {
-      obstructed_at_ = now;
       if (now < waiting_since_ + longest_wait) return;
       throw Refusal{"after {} s of waiting, {}", longest_wait.count(), *what};
     }
     if (!times_) {
       begin_rehearsal();
-    } else if ((handover::is_calm(router_) && daemon_.is_calm(client_)) ||
-               now >= std::max(waiting_since_, obstructed_at_) + longest_wait_for_calm) {
-      hand_over();
+      return;
     }
+    // The moments between obstacles add up, since short jobs may recur for good.
+    waited_for_calm_ += since_last_look;
+    if ((handover::is_calm(router_) && daemon_.is_calm(client_)) ||
+        waited_for_calm_ >= longest_wait_for_calm ||
+        now >= waiting_since_ + longest_wait - longest_wait_for_calm)
+      hand_over();
   }
 
  private:
@@ -148,6 +152,7 @@ class Command::Attempt {
     }
     if (times_) rehearsal_.reset();
     waiting_since_ = now;
+    waited_for_calm_ = {};
   }
 
   [[noreturn]] void hand_over() const {
@@ -215,7 +220,8 @@ class Command::Attempt {
   int client_;
   bool json_;
   Instant waiting_since_ = Clock::now();
-  Instant obstructed_at_;
+  Instant last_look_ = waiting_since_;
+  Duration waited_for_calm_{};
   std::filesystem::path path_;
   FileDescriptor program_;
   std::pair<std::int64_t, std::int64_t> program_changed_at_;

@@ -19,11 +19,12 @@ from harness.upgrades import Upgradable
 from harness.waiting import wait_equal, wait_for
 
 A, B, C, SIX = "192.0.2.0/24", "198.51.100.0/24", "203.0.113.0/24", "2001:db8:1::/48"
+AGES = ("changed_ns", "unchanged_since_ns")
 LASTING = ("state", "established_count", "received", "accepted", "advertised", "last_error")
 
 
 def offers(kestrel: Kestrel) -> list[str]:
-    return sorted(json.dumps({key: value for key, value in offer.items() if key != "changed_ns"})
+    return sorted(json.dumps({key: value for key, value in offer.items() if key not in AGES})
                   for offer in kestrel.query("show", "offers"))
 
 
