@@ -8,7 +8,7 @@ import pytest
 from harness.border import OTHER, PREFIX, end_table
 from harness.kestrel import Kestrel
 from harness.network import Network
-from harness.speaker import Speaker
+from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
 
 TABLE = [f"20.0.{index}.0/24" for index in range(200)]
@@ -62,3 +62,20 @@ def test_a_pause_does_not_count_against_an_absent_neighbor(network: Network) -> 
     provider.announce(PREFIX)
     end_table(provider)
     wait_equal(lambda: set(customer.routes()), {OTHER, PREFIX})
+
+
+def test_a_pause_does_not_end_the_warm_up(network: Network) -> None:
+    router = Kestrel(network, 64500, originate=[OTHER], hold_time=90)
+    router.more_config = "[fib]\n"
+    customer = Speaker(network, 64501).attach(router, "customer")
+    provider = Speaker(network, 64502).attach(router, "provider")
+    start_with(router, customer, provider)
+    end_table(customer)
+    for index, prefix in enumerate(TABLE[:100]):
+        provider.announce(prefix)
+        if index in (20, 70):
+            router.process.send_signal(signal.SIGSTOP if index == 20 else signal.SIGCONT)
+        time.sleep(0.05)
+    assert customer.routes() == {}
+    end_table(provider)
+    wait_equal(lambda: set(customer.routes()), {OTHER, *TABLE[:100]})
