@@ -11,3 +11,6 @@
 **Test:** The two tests with `MANY` in `tests/system/kernel/test_range_of_all_addresses_stays_locked_out.py`.
 
 **Cost:** One more lookup for each route of ours in such a range, which was not measured. The copies are bounded at 50,000. If the host has more routes than that, as with another daemon's Internet table, a learned route is judged when it comes, but not when the host later gains a route around it.
+
+**Regression,** found by a model testing the fix. When 20,000 routes of the host appeared under one learned route, routing stalled for over 20 s. That route was judged again for each of them, and each judgment walked them all.
+It is now judged once (`test_crowded_range_stalls_routing.py`). With 20,000 routes inside an own prefix, a change of the host took 26 ms of processor time.

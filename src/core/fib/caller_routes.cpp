@@ -28,6 +28,20 @@ auto within(const std::map<Prefix, Value>& values, const Prefix& prefix) {
   return std::ranges::subrange{first, std::find_if(first, values.end(), is_outside)};
 }
 
+// Those that are wider than one of these, and hold it.
+template <typename Value>
+std::map<Prefix, Value> all_around(const std::map<Prefix, Value>& values,
+                                   const std::set<Prefix>& inner) {
+  std::map<Prefix, Value> found;
+  for (const Prefix& prefix : inner) {
+    for (unsigned length = 0; length < prefix.length(); ++length) {
+      if (const auto wider = values.find({prefix.address(), length}); wider != values.end())
+        found.insert(*wider);
+    }
+  }
+  return found;
+}
+
 // Those within it, and the nearest around it.
 void for_each_area(const auto& areas, const Prefix& prefix, const auto& visit) {
   for (const auto& [part, area] : within(areas, prefix)) visit(part, area);
@@ -85,6 +99,8 @@ std::vector<Prefix> CallerRoutes::survey(const NetworkView& view) {
     const auto around = longest_match(areas, prefix);
     return around != areas.end() && !around->second.is_default && !around->second.way.throws();
   };
+  // Each only once, since judging it walks all of its areas.
+  for (const auto& [prefix, ours] : all_around(ours_, altered)) judge(prefix, ours);
   for (const Prefix& area : altered)
     judge_those_overlapping(area, beats_learned(before, area) || beats_learned(areas_, area));
   changed_.merge(altered);
@@ -102,10 +118,8 @@ void CallerRoutes::survey_crowded(const NetworkView& view, const Prefix& range) 
     for (const auto& [inner, ours] : within(ours_, prefix))
       add_areas_under(view, range, inner, ours);
   };
-  for (unsigned length = 0; length < range.length(); ++length) {
-    const auto wider = ours_.find({range.address(), length});
-    if (wider != ours_.end()) add_areas_under(view, range, wider->first, wider->second);
-  }
+  for (const auto& [prefix, ours] : all_around(ours_, {range}))
+    add_areas_under(view, range, prefix, ours);
   for (const Prefix& prefix : dead_ends_) add_areas_under(view, range, prefix, ours_.at(prefix));
   if (view.routes().size() > most_areas) {
     for (const Prefix& prefix : taking_[range.family()])
@@ -163,10 +177,6 @@ void CallerRoutes::note(const NetworkView& view, const Prefix& prefix, Ours ours
 }
 
 void CallerRoutes::judge_those_overlapping(const Prefix& area, bool learned_too) {
-  for (unsigned length = 0; length < area.length(); ++length) {
-    const auto wider = ours_.find({area.address(), length});
-    if (wider != ours_.end()) judge(wider->first, wider->second);
-  }
   const std::set<Prefix>& taking = taking_[area.family()];
   std::optional<Prefix> taken;  // the outermost so far, in which a learned route may have to throw
   if (longest_match(taking, area) != taking.end()) taken = area;
