@@ -34,3 +34,5 @@ The price is one more handshake for one neighbor in four whose address also runs
 RFC 5492 §3 suggests an OPEN with no capabilities at all. That would silently lose IPv6 and four-byte AS numbers.
 
 **Test:** `tests/system/test_refused_capability.py`, and `HangUps` in `tests/unit/session`.
+
+**Regression,** found by a model testing that. Any changed OPEN got the Cease, so an old router needed eight calls after its graceful restart. Only a first OPEN gets it now (`test_restarted_old_router_is_turned_away.py`).

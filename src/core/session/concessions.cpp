@@ -54,9 +54,9 @@ void Concessions::note_open(const Open& theirs) {
 
 bool Concessions::take_back_wrong_guess(bool is_our_call) {
   Guess& guess = guess_for(is_our_call);
-  // A new OPEN may be a Kestrel's own guess, which our Cease ends.
+  // A first OPEN may be a Kestrel's own guess, which our Cease ends.
   if (reduced(guess.whole, guess.offer) == guess.sent)
-    return !is_our_call && guess.sent != guess.whole && guess.theirs != theirs_;
+    return !is_our_call && guess.sent != guess.whole && guess.theirs == Open{};
   guess.hang_ups = 0;
   return true;
 }
