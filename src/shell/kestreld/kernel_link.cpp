@@ -71,6 +71,7 @@ KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view, LinkL
   if (!handover && config.restarts_gracefully && has_forwarded) {
     router.begin_recovery(Clock::now());
     if (table_ != nullptr) watch_gateways();
+    if (config.fib) used_links_ = kernel::tagged_links(*config.fib);
   } else if (!handover && table_ != nullptr) {
     warm_up_.emplace(router, *table_, Clock::now());
     warm_up_timer_.set(Clock::now());
@@ -300,8 +301,18 @@ void KernelLink::write() {
 // By the writer, since a request may wait long for Linux's routing lock.
 void KernelLink::tag_links(KernelBatch& batch) {
   const Config& config = router_.config();
-  if (!config.restarts_gracefully) return;
+  if (!config.restarts_gracefully || untagged_links_.empty()) return;
+  // Links may come and go for ever, as those of containers do.
+  std::erase_if(used_links_, [&](unsigned link) {
+    const std::optional<NexthopId> id = kernel::link_tag_of(config.fib.value(), link);
+    const bool is_gone = view_.name_of(link).empty();
+    if (is_gone && id)
+      batch.nexthops.push_back(
+          {.action = NexthopRequest::Action::remove, .id = *id, .is_inherited = true});
+    return is_gone;
+  });
   for (const unsigned link : std::exchange(untagged_links_, {})) {
+    if (!used_links_.contains(link)) continue;
     if (const std::optional<NexthopId> id = kernel::link_tag_of(config.fib.value(), link))
       batch.nexthops.push_back({NexthopRequest::Action::set_gateway, *id});
   }
