@@ -10,4 +10,4 @@
 
 **Test:** `tests/system/add_path/test_one_rule_makes_backups_loop.py`.
 
-**Cost:** Such a backup is sent again when it becomes the best route, and `plan` does not foresee the lower preference. Rules that make both borders prefer each other can still loop, as the manual says.
+**Cost:** Such a backup is sent again when it becomes the best route. Rules that make both borders prefer each other can still loop, as the manual says.

@@ -6,9 +6,9 @@
 #include <algorithm>
 
 #include "core/add_path/path_choice.hpp"
+#include "core/add_path/spare_rank.hpp"
 #include "core/decision/contest.hpp"
 #include "core/output/steering.hpp"
-#include "core/policy/business_rules.hpp"
 #include "core/table/route_labels.hpp"
 
 namespace kestrel {
@@ -156,66 +156,19 @@ SlotMask DuePaths::due_alike(RowId row, PrefixGroup ids, SlotMask among) const {
 bool DuePaths::add(OfferId offer, OfferId installed, PrefixGroup& ids) {
   if (count_ == paths_.size()) paths_.emplace_back();
   DuePath& path = paths_[count_];
-  if (!encode(offer, ids, path) || !rank_behind_exit_in_use(path, installed, first_of(ids)))
-    return false;
+  const auto earlier = std::span{paths_}.first(count_);
   // Two routes that leave as the same bytes are one path.
   const auto is_same = [&](const DuePath& other) { return other.cell.digest == path.cell.digest; };
-  if (std::ranges::any_of(std::span{paths_}.first(count_), is_same) || !rank_behind_its_like(path))
-    return false;
+  if (!encode(offer, ids, path) || std::ranges::any_of(earlier, is_same)) return false;
+  const SpareRank rank{table_, bank_, position_, installed,
+                       label_of(table_, installed, first_of(ids))};
+  const std::optional<std::uint32_t> ceiling = rank.ceiling_of(path, earlier, in_use_);
+  if (!ceiling) return false;
+  if (path.route.attributes().local_pref > ceiling) {
+    lower_local_pref(path, *ceiling);
+    if (std::ranges::any_of(earlier, is_same)) return false;
+  }
   ++count_;
-  return true;
-}
-
-// A rule may make our eBGP spare read better than the iBGP route that we use. That route's border
-// would then send packets here, while we send them there. Returns false if no preference is lower.
-bool DuePaths::rank_behind_exit_in_use(DuePath& path, OfferId installed, PrefixId id) {
-  using enum Relationship;
-  const ExportProfile& profile = bank_[position_].profile;
-  const auto is_internal = [&](OfferId offer) {
-    return table_.offers.source_of(offer) != local_slot &&
-           table_.source_of(offer).relationship == internal;
-  };
-  if (profile.relationship != internal || is_internal(path.offer) || !is_internal(installed))
-    return true;
-  table_.unpack_received(installed, in_use_, label_of(table_, installed, id));
-  const Attributes& spare = path.route.attributes();
-  const bool compares_meds =
-      table_.sources[local_slot].compares_all_meds ||
-      (!spare.path.empty() && !in_use_.path.empty() && spare.path.front() == in_use_.path.front());
-  const auto preference_of = [](const Attributes& route) {
-    return route.local_pref.value_or(default_preference(internal));
-  };
-  const auto order = [&](const Attributes& route) {
-    return std::tuple{~preference_of(route), route.path.size(), route.origin,
-                      compares_meds ? route.med.value_or(0) : 0};
-  };
-  // In a tie, that border keeps its own route (RFC 4271 §9.1.2.2 d).
-  if (order(spare) >= order(in_use_)) return true;
-  const std::uint32_t preference =
-      std::min(preference_of(in_use_), table_.offers[path.offer].assessment().preference);
-  if (preference == 0) return false;
-  lower_local_pref(path, preference - 1);
-  return true;
-}
-
-// Packets that are sent to us take our best route, whichever path their sender chose. In a tie it
-// could only choose by age, and might announce an AS path that its packets do not take.
-bool DuePaths::rank_behind_its_like(DuePath& path) const {
-  const auto leads_to_us = [](const DuePath& one) { return one.route.has_our_next_hop(); };
-  const auto earlier = std::span{paths_}.first(count_);
-  const auto first = std::ranges::find_if(earlier, leads_to_us);
-  return first == earlier.end() || !leads_to_us(path) || rank_behind(*first, path);
-}
-
-// Returns false if no preference is lower.
-bool DuePaths::rank_behind(const DuePath& first, DuePath& path) const {
-  const Attributes& best = first.route.attributes();
-  const Attributes& spare = path.route.attributes();
-  if (!best.local_pref || spare.local_pref < best.local_pref ||
-      (spare.local_pref == best.local_pref && spare.path.size() > best.path.size()))
-    return true;
-  if (best.local_pref == 0) return false;
-  lower_local_pref(path, *best.local_pref - 1);
   return true;
 }
 

@@ -49,9 +49,6 @@ class DuePaths {
   [[nodiscard]] bool depends_on_us(const Row& routes, PrefixId id) const;
   bool add(OfferId offer, OfferId installed, PrefixGroup& ids);
   bool encode(OfferId offer, PrefixGroup& ids, DuePath& path);
-  bool rank_behind_exit_in_use(DuePath& path, OfferId installed, PrefixId id);
-  bool rank_behind_its_like(DuePath& path) const;
-  bool rank_behind(const DuePath& first, DuePath& path) const;
   void lower_local_pref(DuePath& path, std::uint32_t value) const;
   [[nodiscard]] Cell cell_for(const DuePath& path) const;
 

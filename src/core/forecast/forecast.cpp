@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "core/add_path/path_choice.hpp"
+#include "core/add_path/spare_rank.hpp"
 #include "core/decision/best_path.hpp"
 #include "core/output/steering.hpp"
 #include "core/router/higher_limit.hpp"
@@ -532,11 +533,22 @@ std::vector<Attributes> Forecast::paths_sent(const RankedRoutes& routes, const R
   if (routes.ids().empty() || (bank.all() & bit(position)) == 0) return paths;
   std::vector<OfferId> ids{routes.ids().begin(), routes.ids().end()};
   ids.insert(ids.end(), routes.others().begin(), routes.others().end());
+  const SpareRank rank{routes.table(), bank, position, ids.front(), {}};
+  std::vector<DuePath> due;
   const auto take = [&](Column column) {
-    if (!would_send(routes.table(), ids[column], bank, position, sample, alike, sent_after_) ||
-        std::ranges::count(paths, sent_after_.attributes()) != 0)
+    DuePath path;
+    path.offer = ids[column];
+    const auto is_new = [&] { return std::ranges::count(paths, path.route.attributes()) == 0; };
+    if (!would_send(routes.table(), path.offer, bank, position, sample, alike, path.route) ||
+        !is_new())
       return false;
-    paths.push_back(sent_after_.attributes());
+    const auto ceiling = rank.ceiling_of(path, due, attributes_);
+    if (!ceiling) return false;
+    if (path.route.attributes().local_pref > ceiling)
+      path.route.change_local_pref(*ceiling, family_of(sample), bank[position].profile);
+    if (!is_new()) return false;
+    paths.push_back(path.route.attributes());
+    due.push_back(std::move(path));
     return true;
   };
   choose_paths(Contest{routes.table(), ids, 0}.offers(), routes.table().sources, 0,

@@ -1,0 +1,70 @@
+#include "core/add_path/spare_rank.hpp"
+
+#include <algorithm>
+
+#include "core/policy/business_rules.hpp"
+
+namespace kestrel {
+namespace {
+
+using enum Relationship;
+
+// Packets that are sent to us take our best route, whichever path their sender chose. In a tie it
+// could only choose by age, and might announce an AS path that its packets do not take.
+std::optional<std::uint32_t> behind_its_like(const DuePath& path,
+                                             std::span<const DuePath> earlier) {
+  const auto leads_to_us = [](const DuePath& one) { return one.route.has_our_next_hop(); };
+  const auto first = std::ranges::find_if(earlier, leads_to_us);
+  if (first == earlier.end() || !leads_to_us(path)) return std::nullopt;
+  const Attributes& best = first->route.attributes();
+  const Attributes& spare = path.route.attributes();
+  const bool loses = spare.local_pref < best.local_pref ||
+                     (spare.local_pref == best.local_pref && spare.path.size() > best.path.size());
+  return loses ? std::nullopt : best.local_pref;
+}
+
+}  // namespace
+
+std::optional<std::uint32_t> SpareRank::ceiling_of(const DuePath& path,
+                                                   std::span<const DuePath> earlier,
+                                                   Attributes& in_use) const {
+  std::uint32_t ceiling = UINT32_MAX;
+  if (bank_[position_].profile.relationship != internal || path.offer == installed_) return ceiling;
+  for (const auto limit : {behind_exit_in_use(path, in_use), behind_its_like(path, earlier)}) {
+    if (limit == 0) return std::nullopt;
+    if (limit) ceiling = std::min(ceiling, *limit - 1);
+  }
+  return ceiling;
+}
+
+// A rule may make a spare read better than the iBGP route that we use did when it came. That
+// route's border would then send packets to the spare's, which sends them back. Those who get the
+// installed route from us see it as our rules have left it, so they can rank a reflected spare.
+std::optional<std::uint32_t> SpareRank::behind_exit_in_use(const DuePath& path,
+                                                           Attributes& in_use) const {
+  const auto is_internal = [&](OfferId offer) {
+    return table_.offers.source_of(offer) != local_slot &&
+           table_.source_of(offer).relationship == internal;
+  };
+  if (!is_internal(installed_)) return std::nullopt;
+  if (is_internal(path.offer) &&
+      (bank_.audience(table_, installed_, family_of(installed_)) & bit(position_)) != 0)
+    return std::nullopt;
+  table_.unpack_received(installed_, in_use, label_);
+  const Attributes& spare = path.route.attributes();
+  const bool compares_meds =
+      table_.sources[local_slot].compares_all_meds ||
+      (!spare.path.empty() && !in_use.path.empty() && spare.path.front() == in_use.path.front());
+  const auto preference_of = [](const Attributes& route) {
+    return route.local_pref.value_or(default_preference(internal));
+  };
+  const auto order = [&](const Attributes& route) {
+    return std::tuple{~preference_of(route), route.path.size(), route.origin,
+                      compares_meds ? route.med.value_or(0) : 0};
+  };
+  // In a tie, that border keeps its own route (RFC 4271 §9.1.2.2 d).
+  if (order(spare) >= order(in_use)) return std::nullopt;
+  return std::min(preference_of(in_use), table_.offers[path.offer].assessment().preference);
+}
+
+}  // namespace kestrel
