@@ -29,10 +29,24 @@ A rule that does not ask what is installed oscillates, if one router has that se
 **Between two reflectors**, as a model trying to break the fix found, each moved to the other's copy, which was still untagged, and so withdrew its own. The lingering route was then not the installed one, and
 the peer's won. Now a lingering route does not yield to a copy from the same router of ours. Only an installed route lingers, as before.
 
-**Still open:** A second link that loses to a peer's route on another router still leads to a withdrawal without a tag.
-After a stop, a tag that the customer sends, or the drain of an internal neighbor, the provider does get the tag, but the withdrawal follows within a second.
-Each costs packets for as long as a withdrawal travels, and each has a marked test in `test_drain_steps.py`.
+## A stop, and the drain of an iBGP session (mended)
 
-For the customer's tag no code was tried. The route would have to linger on a timer of its own, as [157](157-drain-circles.md) says.
-For a stop, asking the others to let its customers' routes linger was tried and undone: their traffic then stayed
-on the stopping router until its sessions closed, which `test_planned_stop.py` forbids. A stop would need two steps within its 10 s, and that was not tried.
+**How it showed:** The provider got the tag, but the withdrawal followed within a second.
+
+**Cause:** Both sent LOCAL_PREF 0 at once, so nothing lingered. Asking for that at a stop had been tried and undone, because traffic then stayed on the stopping router until its sessions closed.
+
+**Fix:** Both now have two steps, of which the first asks the iBGP neighbors to let the routes linger. A stop spends on it the 3 s that it already allowed for sending, so its longest time is unchanged and it has no new timer.
+If only one session or a reflector goes, another reflector's copy of the route is good and must take over at once. LOCAL_PREF 2 in place of 1 says so. Older Kestrels and other makes move at once on either.
+
+**Test:** `test_the_provider_has_a_second_to_act_on_the_tag` in `test_drain_steps.py`, which was marked. `test_drain_of_an_ibgp_session.py` guards the redundant reflectors.
+
+**Cost:** A router with customers' routes and iBGP neighbors takes 5 s to stop in place of 2, and the drain of an iBGP session takes two waits. Those times follow from the code, and were not measured.
+
+## Still open
+
+Each case costs packets for as long as a withdrawal travels, and has a marked test in `test_drain_steps.py`. No code was tried for either.
+
+- **The customer sends the tag.** No invariant can end the lingering. A provider that has moved need not say so, and the customer does not say when it will close.
+  So the route either yields at once, or stays until the session closes and loses the packets then, or needs a timer for each route, as [157](157-drain-circles.md) says.
+- **A second link loses to a peer's route on another router.** The draining router gets the same messages whether or not that peer's route exists, since the other router does not offer it.
+  Without it the provider must see no tag (`test_a_second_link_takes_over_at_once`), and with it it must. Only the other router could tell, and it has no way to tag a route that it is about to leave.

@@ -19,8 +19,12 @@ bool is_stale_copy(const Table& table, Offer offer, Offer drained) {
   const auto exit = [&](Offer it) {
     return it.attributes().originator().value_or(table.sources[it.source()].id);
   };
-  return is_internal(table, offer) && is_internal(table, drained) &&
-         offer.assessment().linger == Linger::no && exit(offer) == exit(drained);
+  if (!is_internal(table, offer) || !is_internal(table, drained) ||
+      offer.assessment().linger != Linger::no || exit(offer) != exit(drained))
+    return false;
+  Attributes received;
+  drained.received().unpack(table.sources[drained.source()].address, received);
+  return received.local_pref == lingering_local_pref;
 }
 
 // That router lingers as we do, and offers its own route all the while. Nothing says whether a

@@ -193,7 +193,8 @@ Reach business_reach(const ImportProfile& profile, const Attributes& route, bool
 }
 
 bool asks_to_linger(const ImportProfile& profile, const Attributes& received) {
-  return received.local_pref == lingering_local_pref &&
+  return (received.local_pref == lingering_local_pref ||
+          received.local_pref == rerouting_local_pref) &&
          received.has(Community::graceful_shutdown) &&
          has_tag(received, linger_tag(profile.own_asn));
 }

@@ -36,6 +36,22 @@ bool has_unheeded_shutdown(Offer offer) {
                             std::to_underlying(Community::graceful_shutdown)) != 0;
 }
 
+// The LOCAL_PREF that asks an iBGP neighbor to let the route linger, if it should. `route` still
+// has the one that it came with.
+std::optional<std::uint32_t> request_to_linger(Assessment assessment, const Attributes& route,
+                                               bool is_reflected, const ExportProfile& profile) {
+  if (profile.draining && profile.leaving == Leaving::nothing) return std::nullopt;
+  if (assessment.linger >= Linger::in_our_as) {
+    const bool is_exit_drained = !is_reflected || route.local_pref == lingering_local_pref;
+    return is_exit_drained ? lingering_local_pref : rerouting_local_pref;
+  }
+  if (!profile.draining || assessment.reach != Reach::everyone ||
+      route.has(Community::graceful_shutdown))
+    return std::nullopt;
+  return profile.leaving == Leaving::router && !is_reflected ? lingering_local_pref
+                                                             : rerouting_local_pref;
+}
+
 // No rule may turn a request into a usual route, or lead it out of our AS. RFC 7999 §3.2 has
 // NO_EXPORT for internal neighbors of any make; the other binds a Kestrel as well.
 void mark_request(Attributes& route, Offer offer, bool is_for_internal) {
@@ -71,6 +87,7 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.replaced_as,
                       of.removes_meds,
                       of.draining,
+                      of.leaving,
                       of.four_byte_as,
                       of.extended_next_hop,
                       of.message_limit,
@@ -246,9 +263,9 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
     attributes_.originator = attributes_.originator.value_or(source.id);
     attributes_.cluster_list.insert(attributes_.cluster_list.begin(), profile.cluster_id);
   }
+  const auto lingers = request_to_linger(assessment, attributes_, is_reflected_, profile);
   attributes_.local_pref =
       is_own && assessment.source == local_slot ? own_route_preference : assessment.preference;
-  const bool lingers = assessment.linger >= Linger::in_our_as;
   if (lingers) attributes_.add(Community::graceful_shutdown);
   const bool asks_to_discard = is_request(offer, attributes_);
   if (asks_to_discard) {
@@ -268,13 +285,14 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
   // tag.
   if ((had_shutdown || attributes_.has(Community::graceful_shutdown)) &&
       !(is_reflected_ && has_unheeded_shutdown(offer))) {
-    attributes_.local_pref = lingers ? lingering_local_pref : 0;
+    attributes_.local_pref = lingers.value_or(0);
   }
   // Another make would pass the blackhole on to other ASes.
   if (is_kept_inside && attributes_.has(Community::blackhole))
     attributes_.add(Community::no_export);
   // While the neighbor prefers our route, it does not offer us its own.
-  if (profile.draining || source.state == SourceState::doubted) attributes_.local_pref = 0;
+  if (profile.draining) attributes_.local_pref = lingers.value_or(0);
+  if (source.state == SourceState::doubted) attributes_.local_pref = 0;
   remove_tags(attributes_, profile.own_asn);
   if (lingers) attributes_.add(linger_tag(profile.own_asn));
   if (is_tagged) attributes_.add(customer_tag(profile.own_asn));

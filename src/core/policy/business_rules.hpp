@@ -13,6 +13,8 @@ inline constexpr std::uint32_t own_route_preference = 400;
 
 // Beside GRACEFUL_SHUTDOWN on an internal session, in place of 0: let the route linger.
 inline constexpr std::uint32_t lingering_local_pref = 1;
+// The same if only one way to the route's border is drained, so that another copy of it is good.
+inline constexpr std::uint32_t rerouting_local_pref = 2;
 
 constexpr std::uint32_t default_preference(Relationship from) { return kind_of(from).preference; }
 
@@ -23,7 +25,7 @@ constexpr LargeCommunity customer_tag(Asn own) { return {std::to_underlying(own)
 // Beside the customer tag, marks a request to discard that one of our routers has vetted.
 constexpr LargeCommunity discard_tag(Asn own) { return {std::to_underlying(own), 1, 666}; }
 
-// Beside `lingering_local_pref`, which an operator may use too. Operators' own communities often
+// Beside those two preferences, which an operator may use too. Operators' own communities often
 // end in a neighbor's AS, and none has this number (RFC 7300).
 constexpr LargeCommunity linger_tag(Asn own) { return {std::to_underlying(own), 1, 4294967295}; }
 

@@ -191,8 +191,13 @@ void Neighbor::review_quarantine(Instant now) {
 // A departing router's own choices stay as they are. With every preference at zero, a peer's route
 // could displace a customer's, which providers would then lose.
 ExportProfile Neighbor::export_profile(const Connection& connection) const {
-  return make_export_profile(parts_.settings, config_, connection.link, connection.agreement,
-                             draining_ || (parts_.is_departing && !helps_us_restart()));
+  ExportProfile profile =
+      make_export_profile(parts_.settings, config_, connection.link, connection.agreement,
+                          draining_ || (parts_.is_departing && !helps_us_restart()));
+  if (!profile.draining || profile.relationship != Relationship::internal) return profile;
+  if (parts_.is_departing ? parts_.lets_routes_linger && !draining_ : is_lingering())
+    profile.leaving = parts_.is_departing ? Leaving::router : Leaving::session;
+  return profile;
 }
 
 void Neighbor::set_draining(bool draining, Linger linger) {

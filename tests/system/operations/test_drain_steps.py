@@ -171,8 +171,9 @@ def test_the_tag_comes_first_when_the_customer_sends_it(network: Network) -> Non
     assert carrier.told_to_provider() == ["plain", "tagged", "withdrawn"]
 
 
-@known_race("bug 158, the withdrawal follows the tag at once")
-@pytest.mark.parametrize("cause", ["stop", "customer", "near drains far", "far drains near"])
+@pytest.mark.parametrize("cause", [
+    "stop", "near drains far", "far drains near",
+    pytest.param("customer", marks=known_race("bug 158, if the customer sends the tag"))])
 def test_the_provider_has_a_second_to_act_on_the_tag(network: Network, cause: str) -> None:
     carrier = carrier_with_a_peers_route(network)
     if cause == "stop":

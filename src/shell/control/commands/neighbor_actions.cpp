@@ -54,7 +54,8 @@ std::deque<Linger> first_steps(const Router& router, const Neighbor& drained) {
     });
   };
   const Relationship relationship = drained.config().session.relationship;
-  if (is_internal(relationship) || drained.is_draining()) return {};
+  if (drained.is_draining()) return {};
+  if (is_internal(relationship)) return {Linger::in_our_as};
   const bool forwards_inside = router.config().fib && has_any(is_internal);
   if (!has_trait(relationship, trait::gets_transit)) {
     return forwards_inside ? std::deque{Linger::for_our_routers} : std::deque<Linger>{};
