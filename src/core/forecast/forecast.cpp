@@ -51,13 +51,15 @@ Link likely_link(const Router& router, const SessionConfig& session) {
   return link;
 }
 
-bool will_say_that_it_reflects(const SessionFate& fate) {
-  if (!fate.successor || !fate.neighbor->is_established()) return false;
+Reflector future_reflector(const SessionFate& fate) {
+  if (!fate.successor || !fate.neighbor->is_established() ||
+      !fate.successor->session.negotiates_meds)
+    return Reflector::none;
   const Connection& connection = *fate.neighbor->session().established();
   const Agreement& agreement = connection.agreement;
-  return fate.successor->session.negotiates_meds &&
-         (agreement.tells_who_reflects() ? connection.neighbor_reflects
-                                         : agreement.theirs.reflects == true);
+  return reflector_kind(agreement, agreement.tells_who_reflects()
+                                       ? connection.neighbor_reflects
+                                       : agreement.theirs.reflects == true);
 }
 
 // With a neighbor that takes all that we offer.
@@ -89,7 +91,9 @@ Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate
                    std::shared_ptr<const RoaTable> roas)
     : router_{router}, settings_{router.settings()}, on_move_{std::move(on_move)} {
   settings_.config = std::move(candidate);
-  settings_.meds = {*settings_.config, std::ranges::any_of(fates(), will_say_that_it_reflects)};
+  Reflector reflector = Reflector::none;
+  for (const SessionFate& fate : fates()) reflector = std::max(reflector, future_reflector(fate));
+  settings_.meds = {*settings_.config, reflector};
   has_takers_of_paths_ =
       has_takers_of_paths(router.config()) || has_takers_of_paths(*settings_.config);
   if (roas) settings_.roas = std::move(roas);

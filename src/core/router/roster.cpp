@@ -258,8 +258,8 @@ bool Roster::sighted(const std::string& interface, const Address& address, Insta
 }
 
 Instant Roster::run_timers(Instant now) {
-  const auto is_gone = [this](Slot slot) {
-    const Neighbor* reflector = at(slot);
+  const auto is_gone = [this](const auto& entry) {
+    const Neighbor* reflector = at(entry.first);
     return reflector == nullptr || (!reflector->is_established() && !reflector->is_restarting());
   };
   if (std::erase_if(reflectors_, is_gone) != 0) review_meds(nullptr);
@@ -277,10 +277,14 @@ void Roster::neighbor_up(const Neighbor& neighbor) {
 }
 
 void Roster::reflecting_changed(const Neighbor& neighbor) {
-  const bool is_news = neighbor.session().established()->neighbor_reflects
-                           ? reflectors_.insert(neighbor.slot()).second
-                           : reflectors_.erase(neighbor.slot()) != 0;
-  if (is_news) review_meds(nullptr);
+  const Connection& connection = *neighbor.session().established();
+  const Reflector kind = reflector_kind(connection.agreement, connection.neighbor_reflects);
+  if (kind != Reflector::none) {
+    reflectors_[neighbor.slot()] = kind;
+  } else if (reflectors_.erase(neighbor.slot()) == 0) {
+    return;
+  }
+  review_meds(nullptr);
 }
 
 void Roster::neighbor_down(const Neighbor& neighbor) {
@@ -290,7 +294,9 @@ void Roster::neighbor_down(const Neighbor& neighbor) {
 
 // Returns whether the decision has changed.
 bool Roster::take_med_stance() {
-  const MedStance next{*parts_.settings.config, !reflectors_.empty()};
+  Reflector kind = Reflector::none;
+  for (const auto& [slot, its] : reflectors_) kind = std::max(kind, its);
+  const MedStance next{*parts_.settings.config, kind};
   const MedStance before = std::exchange(parts_.settings.meds, next);
   if (before.compares_all == next.compares_all && before.removes == next.removes) return false;
   parts_.rib.set_med_rule(next.compares_all, next.removes);
