@@ -12,7 +12,7 @@ from harness.core_line import CoreLine
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker
-from harness.waiting import wait_for
+from harness.waiting import wait_equal, wait_for
 
 PREFIX = "1.0.1.0/24"
 
@@ -43,7 +43,7 @@ class Borders:
         for provider, border, med in self.links:
             provider.connect(border)
             provider.announce(PREFIX, more={wire.MED: wire.u32(med)})
-            wait_for(lambda: border.neighbor(provider)["accepted"], "the route")
+            wait_equal(lambda: border.neighbor(provider)["accepted"], 1)
 
 
 def looping_at_rest(line: CoreLine, routers: list[Kestrel]) -> set[str]:
