@@ -49,13 +49,17 @@ Without both a cut and BFD to go by, a backlog that was still arriving 12 s afte
 The receiver cannot mend that, since a live neighbor puts the same bytes on the wire. So the sender does.
 
 **The invariant.** A socket never holds more, unsent or in flight, than its link has delivered in the last second, plus three segments (`SendWindow`).
-Bytes in flight count because the link's own queue held most of the backlog. A quiet session has no measurement, so each burst starts with three segments and doubles in each round trip, as TCP's slow start does.
+Bytes in flight count because the link's own queue held most of the backlog. A quiet session has no measurement, so a burst starts with three segments and doubles in each round trip, as TCP's slow start does.
 Once the neighbor's own window is full, the reader is the limit and not the link, and the kernel's bound of 64 KiB applies as before.
 
 **Test.** `test_a_backlog_that_outlasts_the_deadline` has lost its mark. In 20 runs of its two cases, and of a pause in the middle of a long transfer, the routes went after 9.9 to 13.4 s. A first version with 2 s and four segments took up to 13.7 s. `WindowedLink` has the unit tests.
 
-**Cost.** No event tells of an acknowledgement, so a socket that is held back is polled, after an eighth of the time that it has waited. Over a round trip of 100 ms, announcing or withdrawing 200,000 prefixes on a quiet session took 0.6 s, against 0.1 s. On a short link it took 0.04 to 0.07 s, against 0.02 to 0.05 s. That was one run each, with BBR, on a busy machine.
-A path whose queue holds more than a second of other people's traffic carries our table more slowly than TCP alone would; that was not measured.
+**Cost.** No event tells of an acknowledgement, so a socket that is held back is polled, after an eighth of the time that it has waited. Over a round trip of 100 ms, three bursts of 200,000 prefixes on a quiet session took 0.4, 0.3 and 0.1 s, against 0.1 s each. On a short link there was no difference.
+A sender that ran for 20 ms in every 1.5 s needed 12 s for 60,000 routes, against 5 s. Those are single runs, with BBR, on a busy machine.
 
-**Left.** Other makes and older Kestrels leave their kernels more, and nothing that we can see tells their backlog from a live table. The same holds behind a TCP proxy.
+**Broken by the first version.** It counted the second by the wall clock. A sender whose turns were further apart found nothing delivered lately, and sent three segments in each: those 60,000 routes took over 60 s.
+Behind 2.5 s of other traffic's queue they took 42 s in place of 28. A slow link acknowledges evenly, so a gap of over 0.6 s says little of its speed, and now counts for an eighth. Both cases then grow, and the second takes 28 s again.
+So that a trickle through a shaper earns nothing from that, only bytes that filled the window count. `tests/system/sessions/test_send_window.py` has the starved sender.
+
+**Left.** Other makes and older Kestrels leave their kernels more, and nothing that we can see tells their backlog from a live table. The same holds behind a TCP proxy, and if a link slows down within 8 s of having proved fast.
 By arithmetic, three segments alone use up the slack on a link of under about 20 kbit/s. `test_a_backlog_that_is_not_a_kestrels` shows the first case, and is marked.

@@ -32,13 +32,17 @@ class SendWindow {
 
  private:
   struct Sample {
-    Instant at = Instant::min();
-    std::uint64_t acknowledged = 0;
+    Duration at{};
+    std::uint64_t proven = 0;
   };
 
-  std::uint64_t recently_acknowledged(const Figures& figures, Instant now);
+  void note_progress(std::uint64_t acknowledged, Instant now);
+  std::uint64_t recently_proven(Duration round_trip);
 
+  Sample present_;                 // on a clock that runs slowly while the link is not being timed
   std::array<Sample, 8> samples_;  // the oldest first
+  std::uint64_t written_ = 0;
+  std::uint64_t filled_until_ = 0;  // the end of the last write that used up the room
   Instant looked_at_ = Instant::min();
   Instant progressed_at_;
   std::uint64_t acknowledged_ = 0;

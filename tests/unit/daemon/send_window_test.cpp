@@ -24,6 +24,17 @@ class WindowedLink : public testing::Test {
     return figures.acknowledged - before;
   }
 
+  // Each round is acknowledged as a whole. Returns the size of the last.
+  std::size_t send_rounds(int count, Duration length) {
+    for (int round = 0; round < count; ++round, now += length) {
+      figures.acknowledged += std::exchange(figures.queued, 0);
+      window.look(figures, now);
+      figures.queued = window.room(now);
+      window.note_written(figures.queued);
+    }
+    return figures.queued;
+  }
+
   Instant now = Instant{} + 1h;
   SendWindow::Figures figures{.neighbors_window = 1 << 30, .segment_size = 1448};
   SendWindow window;
@@ -49,10 +60,23 @@ TEST_F(WindowedLink, AnOldMeasurementEarnsNothing) {
   flood(100'000'000, 1s);
   figures.acknowledged += std::exchange(figures.queued, 0);
   window.look(figures, now);
-  now += 3s;
+  now += 10s;
   EXPECT_EQ(window.room(now), 3 * 1448);
   flood(0, 1s);
   EXPECT_EQ(figures.queued, 3 * 1448);
+}
+
+// As for a sender that lacks processor time, or behind a long queue of other traffic.
+TEST_F(WindowedLink, RoundsOfSecondsStillGrow) { EXPECT_GE(send_rounds(8, 2s), 128 << 10); }
+
+TEST_F(WindowedLink, ATrickleEarnsNothing) {
+  for (int message = 0; message < 100; ++message, now += 1s) {
+    window.look(figures, now);
+    window.note_written(3000);
+    figures.acknowledged += 3000;
+  }
+  window.look(figures, now);
+  EXPECT_EQ(window.room(now), 3 * 1448);
 }
 
 TEST_F(WindowedLink, AClosedWindowIsLeftToTheKernel) {
