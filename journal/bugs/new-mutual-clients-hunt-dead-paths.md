@@ -50,5 +50,7 @@ Evidence lasts 4 to 8 s, and at most 40 s under overload. An upgrade forgets it,
 
 **Cost:** In that case, an ADD-PATH client that has another route gets the copy 4 to 8 s late. The evidence takes about 20 bytes for each neighbor and page of prefixes. Neither was measured.
 
+With 20,000 prefixes, the loss of one exit took under 7 s and the death of three reflectors under 8 s. Larger meshes [hunt without ADD-PATH too](704-plain-mutual-clients-hunt.md).
+
 **Tests:** `test_mutual_clients_hunt_dead_paths.py`, with `--full-size`, and `test_a_ghost_is_withheld_until_it_has_lasted`. Both failed before.
 `test_routes_with_a_backup_stay_behind_mutual_reflectors` has the two cases that undid the first fix.

@@ -9,6 +9,7 @@ import pytest
 
 from harness import tables
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -18,8 +19,8 @@ pytestmark = [pytest.mark.alone, pytest.mark.timed]
 SIZE = 50_000
 
 
-def dead_routes_after_a_minute(network: Network, add_path: str) -> int:
-    routers = [Kestrel(network) for _ in range(12)]
+def dead_routes_after_a_minute(network: Network, add_path: str, count: int = 12) -> int:
+    routers = [Kestrel(network) for _ in range(count)]
     for one in routers:
         for other in routers:
             if one is not other:
@@ -48,3 +49,10 @@ def test_mutual_clients_hunt_dead_paths(network: Network) -> None:
 
 def test_mutual_clients_hunt_dead_paths_control(network: Network) -> None:
     assert dead_routes_after_a_minute(network, "off") == 0
+
+
+@known_race("bug 704")
+def test_many_mutual_clients_without_add_path(network: Network) -> None:
+    left = dead_routes_after_a_minute(network, "off", 24)
+    with symptom():
+        assert left == 0
