@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/output/cohorts.hpp"
+#include "core/output/crowding.hpp"
 #include "core/output/holdings.hpp"
 #include "core/output/holds.hpp"
 #include "core/output/staleness.hpp"
@@ -30,6 +31,9 @@ class Waits : private RowFollower {
   void expect_a_kernel();
   void set_time(Instant now) { second_ = second_of(now_ = now); }
   [[nodiscard]] Instant now() const { return now_; }
+  Crowding& crowding() { return crowding_; }
+  [[nodiscard]] bool is_crowded() const { return crowding_.is_crowded(now_); }
+  [[nodiscard]] bool gives_way() const { return crowding_.gives_way(now_); }
 
   // For a row that has a route, and that somebody is owed. One that must wait is noted.
   Verdict verdict_on(RowId row) {
@@ -96,7 +100,9 @@ class Waits : private RowFollower {
   void watch(RowId row) { installer_.watch(row); }
   // Wakes the rows whose deadlines have come. It looks twice in each second.
   void wake_overdue();
-  [[nodiscard]] Instant next_deadline() const { return waiting_.empty() ? never : next_look_; }
+  [[nodiscard]] Instant next_deadline() const {
+    return std::min(waiting_.empty() ? never : next_look_, crowding_.next_run(now_));
+  }
 
   [[nodiscard]] Standing standing(RowId row) const {
     if (!untaken_.has(row)) return Standing::taken;
@@ -163,6 +169,7 @@ class Waits : private RowFollower {
   RowSet doubted_;           // the route that neighbors hold ended while its link was in doubt
   ZeroedArray<Second> deadlines_of_doubts_;
   Cohorts cohorts_;
+  Crowding crowding_;
   std::vector<const Holdings*> banks_;
   bool has_kernel_ = false;
   Second searched_at_ = 0;

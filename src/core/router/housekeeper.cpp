@@ -33,6 +33,9 @@ Instant Housekeeper::run(Instant now, std::size_t rows_in_a_slice, bool may_drop
 
 Instant Housekeeper::merge_rows(Instant now, std::size_t rows_in_a_slice) {
   Table& table = parts_.table;
+  if (parts_.exporter.waits().crowding().is_crowded(now - merge_interval) &&
+      !table.budget.is_short())
+    return now + merge_interval_after_splits;
   if (pages_to_merge_.empty()) {
     if (parts_.installer.stirred().empty() && pages_to_revisit_.empty())
       return stirred_since_ = never;

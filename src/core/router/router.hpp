@@ -54,6 +54,8 @@ class Router {
   // Runs the timers, one slice of table work and one round of output. Says when to call again,
   // which is `now` while there is more to do.
   Instant run(Instant now);
+  // A driver that shares its processors tells this how long it has waited for them.
+  Crowding& crowding() { return parts_.rib.exporter().waits().crowding(); }
 
   // No input, decision or output is pending.
   [[nodiscard]] bool is_settled() const;

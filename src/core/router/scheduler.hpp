@@ -5,7 +5,7 @@
 namespace kestrel {
 
 // Says how much work on the table, and how much output, one turn of the router does. That follows
-// from the input alone: nothing here measures the host's load.
+// from the input alone. Only output/crowding.hpp knows the host's load.
 class Scheduler {
  public:
   Scheduler(RouterParts& parts, const Roster& roster) : parts_{parts}, roster_{roster} {}
