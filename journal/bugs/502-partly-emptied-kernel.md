@@ -13,7 +13,7 @@ End-of-RIB then tells the others which routes are gone. The routes over other li
 **Test:** `test_if_only_some_routes_were_lost` in `tests/system/restarts/test_emptied_kernel_is_called_preserved.py`.
 
 **Cost:** One more object for each link, which a Kestrel without this fix does not remove. The time was not measured.
-The wait remains while a neighbor on a link that kept its routes is absent too, and for an iBGP or multihop neighbor while any link has routes. End-of-RIB would then withdraw routes that work. So it would with `install` rules, since the kernel never had some routes, and the wait remains there too. `test_if_another_links_neighbor_is_absent_too` is marked for the first case.
+The wait remains while a neighbor on a link that kept its routes is absent too, and for an iBGP or multihop neighbor while any link has routes. End-of-RIB would then withdraw routes that work. So it would with `install` rules, since the kernel never had some routes, and the wait remains there too. That file has a marked test for another link, and one for `install`.
 
 **A first version** had no tags, and went by the listing alone. It was written but not run. It could not tell a lost link from that of a controller, whose next hops are all elsewhere, and needed a timer for routes that are announced but never written.
 

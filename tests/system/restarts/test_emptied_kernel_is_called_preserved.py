@@ -15,9 +15,10 @@ PREFIX = "11.0.0.0/24"
 
 
 def seconds_of_black_hole(network: Network, flaps: bool, runs_meanwhile: bool = False,
-                          own: tuple[str, ...] = (), has_second_link: bool = False) -> float:
+                          own: tuple[str, ...] = (), has_second_link: bool = False,
+                          fib: str = "") -> float:
     router = Kestrel(network, 64500, graceful_restart=True, originate=list(own))
-    router.more_config = "[fib]\n"
+    router.more_config = "[fib]\n" + fib
     customer = Kestrel(network, 64501, graceful_restart=True)
     router.add_neighbor(customer, "customer")
     customer.add_neighbor(router, "provider")
@@ -81,6 +82,14 @@ def test_if_only_some_routes_were_lost(network: Network) -> None:
 @known_bug("bug 502, while End-of-RIB would withdraw routes that work")
 def test_if_another_links_neighbor_is_absent_too(network: Network) -> None:
     seconds = seconds_of_black_hole(network, flaps=True, has_second_link=True)
+    with symptom():
+        assert seconds < 3
+
+
+@known_bug("bug 502, with install rules")
+def test_if_the_kernel_need_not_have_every_route(network: Network) -> None:
+    seconds = seconds_of_black_hole(network, flaps=True, own=("203.0.113.0/24",),
+                                    fib='install = [{ if.prefix = ["::/0"], then = "reject" }]')
     with symptom():
         assert seconds < 3
 
