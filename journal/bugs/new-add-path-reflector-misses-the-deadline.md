@@ -36,3 +36,8 @@ With the first and third alone it took 17.1 s, since a held row was left out of 
 **Cost.** A sender that is behind sends a withdrawal and a new path in place of one replacement. A client that holds only the lost path still needs its replacement worked out by its own rules.
 
 **Test.** `test_clients_with_rules_of_their_own`, which was marked as failing.
+
+**Two faults that the shortcut brought.** A model testing it found both. `test_withdrawal_is_not_all_that_is_owed.py` has its scripts.
+
+- A replacement that had waited for the kernel was woken among the losses, so the shortcut took it for done, and the neighbor kept the old path for good. Whatever is woken as a loss is now also marked for a full look.
+- A path that needed no lower LOCAL_PREF behind the lost one could need it behind the next. No iBGP path with our own next hop now counts as final.

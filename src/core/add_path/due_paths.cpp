@@ -174,7 +174,7 @@ bool DuePaths::add(OfferId offer, OfferId installed, PrefixGroup& ids) {
 
 void DuePaths::lower_local_pref(DuePath& path, std::uint32_t value) const {
   path.cell.digest += digest_step * (path.route.attributes().local_pref.value_or(value) - value);
-  path.cell.is_lowered = 1;
+  path.cell.is_ranked = 1;
   path.route.change_local_pref(value, family_of(path.offer), bank_[position_].profile);
 }
 
@@ -213,6 +213,8 @@ bool DuePaths::encode(OfferId offer, PrefixGroup& ids, DuePath& path) {
 
   path.offer = offer;
   path.cell = cell_for(path);
+  if (profile.relationship == Relationship::internal && path.route.has_our_next_hop())
+    path.cell.is_ranked = 1;
   return true;
 }
 

@@ -18,7 +18,7 @@ struct Cell {
 
   std::uint64_t digest : digest_bits = 0;  // of the attributes as they were sent
   std::uint64_t source : 15 = local_slot;
-  std::uint64_t is_lowered : 1 = 0;  // its LOCAL_PREF, on account of another path
+  std::uint64_t is_ranked : 1 = 0;  // its LOCAL_PREF may depend on the other paths
 
   [[nodiscard]] bool is_empty() const { return digest == 0; }
   bool operator==(const Cell&) const = default;

@@ -122,7 +122,8 @@ void PathSender::wake(PrefixGroup ids, Staleness staleness) {
   waiting_losses_.remove(ids);
   waiting_.remove(ids);
   outdate({ids.page, losses}, {Fate::lost, staleness.source});
-  additions_.add({ids.page, losses});  // they may be owed more than a withdrawal
+  // Whatever they waited with is still owed, so none may pass for a mere loss.
+  additions_.add({ids.page, staleness.fate == Fate::lost ? waited | losses : losses});
   outdate({ids.page, waited & ~losses}, staleness);
 }
 
@@ -301,11 +302,9 @@ bool PathSender::prune(PrefixGroup ids, RowId row, Waits::Verdict verdict, Outco
   for (std::size_t cell = 0; cell < held_.cells_of(first); ++cell) {
     const Cell path = held_.at(first, cell);
     if (path.is_empty()) continue;
-    if (const OfferId offer = table_.offer_of(static_cast<Slot>(path.source), row);
-        table_.is_eligible(offer)) {
+    if (table_.is_eligible(table_.offer_of(static_cast<Slot>(path.source), row))) {
       ++working;
-      // Behind another first path, a LOCAL_PREF may have to be raised, or lowered for a MED.
-      is_final &= path.is_lowered == 0 && table_.offers[offer].attributes().med() == 0;
+      is_final &= path.is_ranked == 0;
     } else {
       lost.push_back(cell);
     }

@@ -82,11 +82,14 @@ struct BusyServer : testing::Test, BusyRouter {
         std::make_shared<CountedFilter>(500 + std::to_underlying(asn), asn, calls);
     stage.router.reconfigure(next, stage.now);
   }
+  // The least step of a walk is 64 rows for every client, so it grows with a larger server.
   void take_short_turns() {
+    const std::size_t most_calls =
+        most_calls_in_a_turn * std::max<std::size_t>(1, lines.size() / clients);
     do {
       const std::size_t before = calls;
       take_turn(1ms);
-      EXPECT_LT(calls - before, most_calls_in_a_turn);
+      EXPECT_LT(calls - before, most_calls);
     } while (!is_done());
   }
   News finish_in_short_turns() {
