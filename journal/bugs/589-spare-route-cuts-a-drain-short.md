@@ -15,4 +15,4 @@
 **At a reflector:** It does not know that its clients send backups, so a backup with a shorter path still ended the wait (`test_a_spare_with_the_shorter_path`).
 But it need not know. A Kestrel client leaves the drained route for a peer's or a provider's only after its reflector has, so such a route of its own is never the first sign of a move.
 
-**Still open:** Backups of other makes still end the wait. Such a router sends the same UPDATE when it really moves, and missing that would make packets loop.
+**Still open:** Backups of other makes still end the wait. Such a router sends the same UPDATE when it really moves, and missing that would make packets loop. `test_a_spare_of_another_make` is marked.
