@@ -43,23 +43,25 @@ about half were those. And any suspicion counted as a cut, though a slow link's 
 neighbor's routes were withdrawn. A model that tried to break the result put the cut in the middle of the backlog, when the link was
 suspect already, and its gap passed for an empty queue. The watch now sees for itself whether TCP is answered during a gap.
 
-## The sender's bound
+## Still open: a backlog that outlasts the deadline
 
-Without both a cut and BFD to go by, a backlog that was still arriving 12 s after the pause kept the routes. At 48 kbit/s they were still there after 20 s.
-The receiver cannot mend that, since a live neighbor puts the same bytes on the wire. So the sender does.
+Without both a cut and BFD to go by, a backlog that is still arriving 12 s after the pause keeps the routes. At 48 kbit/s they are still there after 20 s.
+The receiver cannot mend that, since a live neighbor puts the same bytes on the wire. `test_a_backlog_that_outlasts_the_deadline` shows it between Kestrels, and `test_a_backlog_that_is_not_a_kestrels` with other software. Both are marked.
 
-**The invariant.** A socket never holds more, unsent or in flight, than its link has delivered in the last second, plus three segments (`SendWindow`).
-Bytes in flight count because the link's own queue held most of the backlog. A quiet session has no measurement, so a burst starts with three segments and doubles in each round trip, as TCP's slow start does.
-Once the neighbor's own window is full, the reader is the limit and not the link, and the kernel's bound of 64 KiB applies as before.
+## A bound at the sender failed
 
-**Test.** `test_a_backlog_that_outlasts_the_deadline` has lost its mark. In 20 runs of its two cases, and of a pause in the middle of a long transfer, the routes went after 9.9 to 13.4 s. A first version with 2 s and four segments took up to 13.7 s. `WindowedLink` has the unit tests.
+A socket was to hold no more, unsent or in flight, than its link delivers in a second, plus three segments. Bytes in flight counted, because the link's own queue holds most of the backlog.
+That mended the marked test: in 20 runs the routes went after 9.9 to 13.4 s. But it is a second congestion control above TCP's, and it broke promise 2 on more ordinary paths. Models testing it found these:
 
-**Cost.** No event tells of an acknowledgement, so a socket that is held back is polled, after an eighth of the time that it has waited. Over a round trip of 100 ms, three bursts of 200,000 prefixes on a quiet session took 0.4, 0.3 and 0.1 s, against 0.1 s each. On a short link there was no difference.
-A sender that ran for 20 ms in every 1.5 s needed 12 s for 60,000 routes, against 5 s. Those are single runs, with BBR, on a busy machine.
+| case | without the bound | with it | cause |
+| --- | --- | --- | --- |
+| 50,000 dead routes at a prompt reader 0.6 s away | 10.6 s | 14.8 s | a quiet session forgot its speed, so each repair doubled from three segments |
+| 100,000 withdrawals once a queue has raised the round trip to 1.1 or 1.5 s | 5.0 and 5.5 s | 17.8 and 23 s | the window stopped doubling |
+| 60,000 routes from a sender that runs for 20 ms in every 1.5 s | 4.6 s | over 60 s | the same |
+| a pause and a cut in mid-transfer, with IPv6 or in a tunnel | 10 to 12 s | 16 to 18 s | writes were rounded to 1,448 bytes, and their short ends passed for signs of life |
 
-**Broken by the first version.** It counted the second by the wall clock. A sender whose turns were further apart found nothing delivered lately, and sent three segments in each: those 60,000 routes took over 60 s.
-Behind 2.5 s of other traffic's queue they took 42 s in place of 28. A slow link acknowledges evenly, so a gap of over 0.6 s says little of its speed, and now counts for an eighth. Both cases then grow, and the second takes 28 s again.
-So that a trickle through a shaper earns nothing from that, only bytes that filled the window count. `tests/system/sessions/test_send_window.py` has the starved sender.
+So it was undone. [The patch](../experiments/send-window.patch) is a later version, which keeps a proven speed, discounts long gaps between acknowledgements, and rounds to the real segment.
+In one run, it took 10.9 s in the first case and 11.3 s in the last, and the third passed. The second was not run, and a session with a password still took 16.6 s at 512 kbit/s, which was not traced. No other model has tested it.
+It can never help with other software or a proxy, nor on a link that slows down after it has proved fast.
 
-**Left.** Other makes and older Kestrels leave their kernels more, and nothing that we can see tells their backlog from a live table. The same holds behind a TCP proxy, and if a link slows down within 8 s of having proved fast.
-By arithmetic, three segments alone use up the slack on a link of under about 20 kbit/s. `test_a_backlog_that_is_not_a_kestrels` shows the first case, and is marked.
+`test_distant_neighbor_misses_the_deadline.py` and `test_queue_of_a_second_throttles_withdrawals.py` guard against another such attempt.

@@ -57,17 +57,12 @@ tcp_info info_of(int socket) {
   return info;
 }
 
-std::size_t bytes_queued(int socket) {
-  int queued = 0;
-  ioctl(socket, SIOCOUTQ, &queued);
-  return queued;
-}
-
 std::uint64_t bytes_written(int socket) {
   const auto count_acknowledged = [socket] { return info_of(socket).tcpi_bytes_acked; };
   // The two counts fit together unless an acknowledgement came between them.
   for (std::uint64_t acknowledged = count_acknowledged();;) {
-    const std::size_t queued = bytes_queued(socket);
+    int queued = 0;
+    ioctl(socket, SIOCOUTQ, &queued);
     const std::uint64_t before = std::exchange(acknowledged, count_acknowledged());
     if (acknowledged == before) return acknowledged + queued;
   }

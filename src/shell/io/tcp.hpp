@@ -20,8 +20,6 @@ bool begin_listen(const FileDescriptor& socket, const Endpoint& local);
 bool limit_back_off(int socket, Milliseconds limit);
 bool send_window_probe(int socket);
 tcp_info info_of(int socket);
-// Those that are unsent or unacknowledged.
-std::size_t bytes_queued(int socket);
 // All that the socket has ever taken, and perhaps one for its SYN. No other thread may be writing.
 std::uint64_t bytes_written(int socket);
 // The connection then ends within a minute of the other host vanishing or restarting, or after its

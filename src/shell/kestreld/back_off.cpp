@@ -33,8 +33,8 @@ bool has_window_shrunk(const tcp_info& info) {
 }
 
 // Linux counts no window probes then, of which it allows only 15 whatever the user timeout.
-bool can_all_leave(int socket, const tcp_info& info) {
-  return info.tcpi_unacked > 0 && bytes_queued(socket) <= info.tcpi_snd_wnd;
+bool is_all_in_flight(const tcp_info& info) {
+  return info.tcpi_unacked > 0 && info.tcpi_notsent_bytes == 0;
 }
 
 bool is_backing_off(const tcp_info& info) {
@@ -74,7 +74,7 @@ Instant BackOff::look(int socket, std::uint64_t written, Instant now) {
   acknowledged_ = info.tcpi_bytes_acked;
   if (is_cut(info)) last_cut_ = now;
 
-  if (is_hastened_ && !can_all_leave(socket, info)) is_hastened_ = false;
+  if (is_hastened_ && !is_all_in_flight(info)) is_hastened_ = false;
   const Milliseconds limit = std::clamp(limit_for(info), usual_limit, highest_limit);
   if (has_window_shrunk(info))
     next_look_ = std::chrono::floor<QuarterSeconds>(now) + QuarterSeconds{1};
@@ -95,7 +95,7 @@ Instant BackOff::look(int socket, std::uint64_t written, Instant now) {
 // A quiet session pays nothing: if its keepalive is lost, probes soon follow.
 void BackOff::note_write(int socket, std::size_t bytes) {
   if (!may_hasten_ || (!is_hastened_ && (bytes == 0 || bytes == header_size))) return;
-  const bool is_safe = can_all_leave(socket, info_of(socket));
+  const bool is_safe = is_all_in_flight(info_of(socket));
   if (is_hastened_.exchange(is_safe) == is_safe) return;
   set_patient(socket, is_safe);
   limit_back_off(socket, is_safe ? least_resting_limit : resting_limit_);

@@ -13,7 +13,7 @@ namespace kestrel {
 // measures its own patience by that limit. So the limit is raised in time, which takes a look every
 // second while bytes are under way. Between stalls it suits the hold time, in case we are paused.
 //
-// The exception is a write whose bytes can all leave. If we were paused then and they were lost,
+// The exception is a write whose bytes have all left. If we were paused then and they were lost,
 // nothing could bring their next try forward. So the writer itself lowers the limit until they are
 // acknowledged (journal/bugs/174-link-back-late-after-pause.md).
 //

@@ -52,7 +52,7 @@ StandIn::Line::~Line() {
   removed.splice(removed.end(), stand_in_.lines_, state_);
 }
 
-ssize_t StandIn::Line::send(Bytes bytes, std::size_t most) {
+ssize_t StandIn::Line::send(Bytes bytes) {
   State& line = *state_;
   RevocableBuffer& buffer = buffer_of_this_thread();
   const Instant now = Clock::now();
@@ -65,8 +65,6 @@ ssize_t StandIn::Line::send(Bytes bytes, std::size_t most) {
     gone += lead;
     piece = piece.subspan(lead);
     if (piece.empty()) continue;
-    if (most == 0) break;
-    piece = piece.first(std::min(piece.size(), most));
     line.in_call = bytes.subspan(gone);
     line.copy_in_call = &buffer;
     lock.unlock();
@@ -74,7 +72,6 @@ ssize_t StandIn::Line::send(Bytes bytes, std::size_t most) {
     const int error = errno;
     const std::size_t taken = std::max<ssize_t>(sent, 0);
     gone += taken;
-    most -= taken;
     lock.lock();
     const bool was_revoked = line.in_call.empty();
     if (!was_revoked) line.end_call(taken);

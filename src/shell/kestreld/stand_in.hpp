@@ -55,9 +55,8 @@ class StandIn {
     Line& operator=(Line&&) = delete;
     ~Line();
 
-    // Like send(2). The bytes end with a whole message, or are one probe. It takes no more
-    // than `most`, besides any that have gone already.
-    ssize_t send(Bytes bytes, std::size_t most = SIZE_MAX);
+    // Like send(2). The bytes end with a whole message, or are one probe.
+    ssize_t send(Bytes bytes);
     // Ends the cover. Returns how many of the bytes that send() has not taken have gone anyway.
     std::size_t end_cover();
     [[nodiscard]] BackOff& back_off() const { return state_->back_off; }

@@ -104,48 +104,15 @@ bool TcpHost::adopt(ConnectionId connection, const SessionConfig& neighbor) {
 std::size_t TcpHost::write(ConnectionId connection, Bytes bytes) {
   Socket& socket = *find(connection);
   socket.has_written = true;
-  const std::size_t written = send_within_window(socket, bytes);
+  const ssize_t sent =
+      socket.covered ? socket.covered->send(bytes)
+                     : send(socket.descriptor.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (sent < 0 && errno != EAGAIN && socket.write_error == 0) socket.write_error = errno;
+  const std::size_t written = sent < 0 ? 0 : sent;
   if (socket.covered) socket.covered->back_off().note_write(socket.descriptor.get(), written);
   if (written < bytes.size()) socket.watch->set_events(EPOLLIN | EPOLLOUT);
   if (written == bytes.size()) cover_if_due(socket);
   return written;
-}
-
-// A near neighbor acknowledges during the call, so the window can open as fast as it is filled.
-std::size_t TcpHost::send_within_window(Socket& socket, Bytes bytes) {
-  const int descriptor = socket.descriptor.get();
-  const Instant now = Clock::now();
-  std::size_t written = 0;
-  socket.is_held_back = false;
-  while (written < bytes.size() && !socket.is_held_back) {
-    const Bytes rest = bytes.subspan(written);
-    if (socket.window.room(now) < rest.size())
-      socket.window.look(SendWindow::figures_of(descriptor), now);
-    // A probe must leave, so that the link can be judged.
-    const std::size_t most = bytes.size() == 1 ? 1 : std::min(socket.window.room(now), rest.size());
-    const ssize_t sent = socket.covered ? socket.covered->send(rest, most)
-                                        : send(descriptor, rest.data(), most, MSG_NOSIGNAL);
-    if (sent < 0 && errno != EAGAIN && socket.write_error == 0) socket.write_error = errno;
-    const std::size_t taken = std::max<ssize_t>(sent, 0);
-    socket.window.note_written(taken);
-    written += taken;
-    if (taken < most) break;
-    socket.is_held_back = most == 0 && written < bytes.size();
-  }
-  return written;
-}
-
-void TcpHost::resume_writing(ConnectionId id, Socket& socket) {
-  const Instant now = Clock::now();
-  if (socket.is_held_back) {
-    socket.window.look(SendWindow::figures_of(socket.descriptor.get()), now);
-    if (socket.window.room(now) == 0) {
-      socket.window_timer->set(socket.window.next_look());
-      return;
-    }
-  }
-  socket.is_held_back = false;
-  router_->writable(id, now);
 }
 
 void TcpHost::start_job(WriteJob job) {
@@ -185,7 +152,6 @@ ConnectionHealth TcpHost::health(ConnectionId connection) {
   const Socket& socket = *find(connection);
   ConnectionHealth health = health_of(socket.descriptor.get());
   if (!socket.put_off.empty()) health.has_unread = health.is_backed_up = true;
-  health.is_send_limited |= socket.is_held_back;
   if (!socket.covered) return health;
   const BackOff& back_off = socket.covered->back_off();
   const Instant now = Clock::now();
@@ -217,7 +183,6 @@ void TcpHost::add(ConnectionId id, FileDescriptor descriptor, Phase phase) {
   socket->phase = phase;
   socket->watch.emplace(loop_, socket->descriptor.get(), phase == Phase::open ? EPOLLIN : EPOLLOUT,
                         [this, id](std::uint32_t events) { handle(id, events); });
-  socket->window_timer.emplace(loop_, [this, id] { resume_writing(id, *find(id)); });
   // Until its OPEN is read, we send no keepalives, but the neighbor's hold timer may be running.
   socket->watch->set_urgent(true);
   sockets_.emplace(id, std::move(socket));
@@ -231,7 +196,7 @@ void TcpHost::handle(ConnectionId id, std::uint32_t events) {
   }
   if ((events & EPOLLOUT) != 0) {
     socket.watch->set_events(EPOLLIN);
-    resume_writing(id, socket);
+    router_->writable(id, Clock::now());
   }
   if (const Socket* open = (events & ~EPOLLOUT) != 0 ? find(id) : nullptr)
     reads_.note_readable(id, open->descriptor.get());

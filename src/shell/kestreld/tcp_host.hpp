@@ -12,7 +12,6 @@
 #include "shell/kestreld/link_lookup.hpp"
 #include "shell/kestreld/memory_guard.hpp"
 #include "shell/kestreld/read_queue.hpp"
-#include "shell/kestreld/send_window.hpp"
 #include "shell/kestreld/stand_in.hpp"
 #include "shell/kestreld/writers.hpp"
 #include "shell/upgrade/state.hpp"
@@ -59,9 +58,6 @@ class TcpHost : public Host {
     FileDescriptor descriptor;
     std::optional<EventLoop::Watch> watch;
     std::optional<StandIn::Line> covered;
-    SendWindow window;
-    bool is_held_back = false;  // by that window, in the last write
-    std::optional<EventLoop::Timer> window_timer;
     Duration hold_time_to_cover{};  // from the end of the output that an upgrade has left
     Phase phase = Phase::open;
     bool has_written = false;
@@ -74,8 +70,6 @@ class TcpHost : public Host {
   [[nodiscard]] Socket* find(ConnectionId id) const;
   void add(ConnectionId id, FileDescriptor descriptor, Phase phase);
   void cover_if_due(Socket& socket);
-  static std::size_t send_within_window(Socket& socket, Bytes bytes);
-  void resume_writing(ConnectionId id, Socket& socket);
   void handle(ConnectionId id, std::uint32_t events);
   void finish_connecting(ConnectionId id, Socket& socket);
   void read(ConnectionId id);

@@ -10,7 +10,7 @@ import pytest
 from harness import tables
 from harness.firewall import BFD, dropping
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
+from harness.known_bugs import known_bug, known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -98,19 +98,13 @@ def test_a_backlog_without_bfd(network: Network) -> None:
     assert SlowLink(network, 1024, bfd=False).seconds_until_gone_for_good(10_000) < DEADLINE
 
 
+@known_bug("bug 10, with nothing but the backlog to go by")
 @pytest.mark.parametrize("keys, cut_for", [({}, 0), ({"bfd": False}, 7)], ids=["no cut", "no BFD"])
 def test_a_backlog_that_outlasts_the_deadline(network: Network, keys: dict[str, bool],
                                               cut_for: float) -> None:
     link = SlowLink(network, 48, **keys)
-    assert link.seconds_until_gone_for_good(10_000, cut_for) < DEADLINE
-
-
-@pytest.mark.parametrize("kbit", [48, 256])
-def test_a_pause_in_the_middle_of_a_long_transfer(network: Network, kbit: int) -> None:
-    link = SlowLink(network, kbit)
-    link.flood(60_000)
-    time.sleep(4)
-    assert link.seconds_with_route(link.pause()) < DEADLINE
+    with symptom():
+        assert link.seconds_until_gone_for_good(10_000, cut_for) < DEADLINE
 
 
 @known_race("bug 10, if the neighbor is of another make")
