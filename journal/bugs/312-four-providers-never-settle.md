@@ -24,6 +24,6 @@ With the fix, 960 cases (2 to 16 providers, four shapes, round trips of 160 to 4
 
 ## On today's core
 
-It still existed. In the simulator, 16 or 40 providers behind a route server flapped for 66 and over 74 s with round trips of 0.8 s. [Leaving in turn](680-leaving-in-turn.md) brought the worst of those to 22 s.
+It still existed. In the simulator, 16 or 40 providers behind a route server flapped for 66 and over 74 s with round trips of 0.8 s. [Leaving in turn](680-leaving-in-turn.md) brought those of 16 to under 30 s.
 
-**Still open** behind a route server, with round trips of 2 s or more. `test_news_takes_longer_than_a_route_may_stay` in `tests/system/deadlines/test_leaving_in_turn.py` is marked.
+**Still open** behind a route server, with round trips of seconds. Since the stays were shortened, none between 0.8 s and 3 s has been tried. `test_news_takes_longer_than_a_route_may_stay` in `tests/system/deadlines/test_leaving_in_turn.py` is marked.

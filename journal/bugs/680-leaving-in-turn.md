@@ -25,12 +25,12 @@ The last column counts the runs in which a bystander lost the route. There were 
 
 **Test:** `tests/system/deadlines/test_leaving_in_turn.py`, and the stories `LeavingInTurn`, `ManyDoubts` and `DistantCrowd/RepeatedLockstep`.
 
-**Cost:** If several lower ASes offer the backup in UPDATEs, a demoted route stays for 1.5 s in place of 0.8 s, and for up to 2.8 s on a router with a distant neighbor. A route that is beaten within 5 s of a fallback can stay as long.
+**Cost:** If several lower ASes offer the backup in UPDATEs, or the router has a distant neighbor, a demoted route stays for up to 1.5 s in place of 0.8 s. A route that is beaten within 5 s of a fallback can stay as long.
 Doubted routes stay no longer than before. Processor time was not measured.
 
 **Failed attempt:** At first the longer stays made a round of the flap outlast the 5 s in which fallbacks are counted, so the random wait never began. With round trips of 1.2 s, half of the runs of 16 providers never rested. A stay now keeps the count alive.
 
-**Left:** All 180 gaps are behind a route server, which shows each client only one rival. The providers then leave one at a time, and a stay of 3 s is over before the last has heard.
+**Left:** All 180 gaps are behind a route server, which shows each client only one rival. The providers then leave one at a time, and a stay is over before the last has heard.
 The random waits thin the crowd until the order suffices, which is still chance:
 
 | round trip to the server | the worst of 50 runs with 4 providers | with 16 |
@@ -38,4 +38,11 @@ The random waits thin the crowd until the order suffices, which is still chance:
 | 1.2 s | 7 s | 37 s |
 | 2 s | over 60 s | over 60 s |
 
-Eight providers that meet directly, at a route server and at an upstream also had one gap, with round trips of 0.8 s. The disabled story `DistantCrowd/LeavingInTurn` has both cases.
+## Shortened for a stop
+
+The figures above are for stays of up to 2.8 s. But a stop drains for only 2 s, and a model testing the change found that a provider with any neighbor 0.35 s away then still used the stopping customer when it ended (`test_stay_outlasts_a_stop.py`).
+A router now waits at most 1.4 s for its turn, and the traffic moves 0.5 s before the end.
+
+In `kestrel-sim corners --trials 10`, whose round trips are up to 0.4 s, 80 of 720 demotions then had a gap, where 410 had before this work. All 80 were behind a route server, and the longest flap fell from 21 to 12 s.
+Sixteen providers 0.8 s from their route server still rest within 30 s in each of 100 runs. Four on real daemons took 17 s in one run, against 5 s with the longer stays.
+Four providers that meet directly, at a route server and at an upstream now have a gap with round trips of 0.8 s, which took eight before. The disabled story `DistantCrowd/LeavingInTurn` has that case, and one behind a route server.

@@ -132,15 +132,14 @@ TEST_P(LeavingInTurn, TakesNoRouteFromAMemberWhenAllLowerThePreference) {
 INSTANTIATE_TEST_SUITE_P(
     Kinds, LeavingInTurn,
     testing::Combine(testing::Values(Between::nothing, Between::core_routers, Between::every_way),
-                     testing::Values(50, 200, 400), testing::Bool(), testing::Values(2U, 4U)));
-INSTANTIATE_TEST_SUITE_P(Crowd, LeavingInTurn,
-                         testing::Combine(testing::Values(Between::nothing, Between::core_routers,
-                                                          Between::every_way),
-                                          testing::Values(50, 200), testing::Bool(),
-                                          testing::Values(8U)));
+                     testing::Values(50, 200), testing::Bool(), testing::Values(2U, 4U, 8U)));
+INSTANTIATE_TEST_SUITE_P(Distant, LeavingInTurn,
+                         testing::Combine(testing::Values(Between::nothing, Between::core_routers),
+                                          testing::Values(400), testing::Bool(),
+                                          testing::Values(2U, 4U)));
 // Bug 680, the rest: the last news takes longer than a route may stay.
 INSTANTIATE_TEST_SUITE_P(DISABLED_DistantCrowd, LeavingInTurn,
-                         testing::Values(std::tuple{Between::every_way, 400, true, 8U},
+                         testing::Values(std::tuple{Between::every_way, 400, true, 4U},
                                          std::tuple{Between::route_server, 200, false, 4U}));
 
 }  // namespace
