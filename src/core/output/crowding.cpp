@@ -12,10 +12,10 @@ constexpr Duration between_samples = Milliseconds{50};
 constexpr Duration wait_in_a_queue = Milliseconds{40};
 constexpr Duration wait_in_an_overload = Milliseconds{150};
 constexpr Duration longest_pause = Seconds{1};
-// Other programs do not give way, so it must end. Withdrawals and failovers never pause, so routers
-// begin this time at about the same moment.
-constexpr Duration time_for_a_repair = Seconds{14};
-constexpr Duration between_repairs = 2 * time_for_a_repair;
+// Other programs do not give way, so it ends 4 s before the usual deadline. Withdrawals and
+// failovers never pause, so routers begin this time at about the same moment.
+constexpr Duration time_for_a_repair = Seconds{10};
+constexpr Duration between_repairs = Seconds{28};
 // In rows, beyond the good news of the same time. A cold start or a heal has some bad news too, and
 // pauses there only let worse routes get ahead.
 constexpr double large_loss = 256;

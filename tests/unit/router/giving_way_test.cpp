@@ -43,7 +43,8 @@ struct GivingWay : testing::Test {
   void run_for(Duration span, Duration wait) {
     for (const Instant end = stage.now + span; stage.now < end;) {
       stage.router.crowding().sample(waited += wait, stage.now);
-      stage.send(first.line, MessageType::keepalive, {});
+      for (const PlayedNeighbor* from : {&first, &second, &reader})
+        stage.send(from->line, MessageType::keepalive, {});
       stage.advance(wait == Duration{} ? 500ms : wait - 1ms);
     }
     reader.listen();
@@ -70,7 +71,7 @@ struct GivingWay : testing::Test {
 
   static Config config() {
     Config config = CatalogStage::usual_config();
-    config.neighbors[0].session.hold_time = 9s;
+    for (NeighborConfig& neighbor : config.neighbors) neighbor.session.hold_time = 9s;
     return config;
   }
 
@@ -94,7 +95,7 @@ TEST_F(GivingWay, OnlyTheLostLinksRoutesChangeUntilTheHostHasRoom) {
 
 TEST_F(GivingWay, EndsThoughTheHostStaysOverloaded) {
   fail_while_overloaded();
-  run_for(15s, 450ms);
+  run_for(11s, 450ms);
   EXPECT_EQ(with_path(bystanders, 2, 3), count);
 }
 
