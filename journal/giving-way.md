@@ -18,12 +18,12 @@ A daemon cannot ask for more of a processor, but it can ask for less. After a la
 Withdrawals, lone changes and the failovers of its own links go on. Paused routes also collapse, so fewer dead backups are announced. The merging of rows, a tenth of the profile, waits too.
 A failover that is still owed in UPDATEs 6 s before its deadline becomes a withdrawal, which takes about a tenth of the bytes.
 
-This takes thresholds and a timer, since no invariant tells a daemon what else runs on its host. Other programs do not give way, so the pauses end after 14 s, and do not begin again for as long.
+This takes thresholds and a timer, since no invariant tells a daemon what else runs on its host. Other programs do not give way, so the pauses end after 10 s, or sooner if a hold time is under 9 s. They begin at most once in 28 s.
 
 ## The result
 
 Four meshes ran side by side on a fresh machine with 32 AMD EPYC cores and Linux 6.18. Each played its partition several times without churn, and a switch turned the measurement of waits on and off.
-Cells are the seconds until the last lost route left a neighbor, and until the mesh was clean.
+Cells are the seconds until the last lost route left a neighbor, and until the mesh was clean. In this first round the pauses could last for 14 s.
 
 | 1,000 daemons on 8 cores | without | giving way |
 | --- | --- | --- |
@@ -33,6 +33,19 @@ Cells are the seconds until the last lost route left a neighbor, and until the m
 | the filtering chain, seed 9425 | not run; at least 24.7 [earlier](crowded-deadlines.md) | 12.7; 53, with a heal of 88 |
 
 **So promise 2 has no slack yet in standard BGP:** one router was 0.07 s late in one run of three. The cold starts took 58, 62, 67 and 66 s in the order of the rows, so three broke promise 3.
+
+A second round, on another such machine, had the final 10 s. It left the other routes 4 s of their own deadline, and made little difference to the worst router.
+
+| | without | pauses for 14 s | for 10 s |
+| --- | --- | --- | --- |
+| standard BGP, seed 921 | | **14.4**; 16.2, and 12.2; 15.6 | **14.2**, 13.4, 13.99 and **14.4**; 14.7 to 15.8 |
+| dense, seed 72005 | 10.6; 12.2, and 9.4; 9.8 | | 11.2; 12.6, and 11.6; 12.9 |
+| the filtering chain with 600 daemons, seed 72003 | | | 8.1; 14.4, and 10.6; 14.8, with heals of 33 |
+
+The dense mesh makes about 40% fewer route changes, but its last router is 1 to 2 s later. Cold starts did not change. Side by side, with and without giving way, standard BGP took 55.5 and 54.0 s, the chain of 1,000 took 48.0 and 48.8, and many origins **61.3 and 63.8**.
+Nothing was tried for that last cold start, nor for the chain's heal.
+
+Beside 32 busy loops on its core, one daemon replaced 40,000 withdrawn routes in 4.1 and 5.4 s, where 0b9a948f took 1.8 and 2.4. With 600 routes it took 0.2 s, since Linux promptly wakes a daemon that has slept.
 
 ## What each idea gained
 

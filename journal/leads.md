@@ -103,3 +103,5 @@ These come from reading, and were not run.
 - [Two seeds](simulator-seeds.md#the-failures) still fail, and the cause behind [another](reading-the-checks.md#seeds-that-failed) is not mended.
 - The last tests of the operator's tools left out the package and its unit, packets during a drain, ranges and suspect links under `plan`, the expiry of RPKI records, and full tables.
 - The random meshes did not try FRR, `[fib]`, 900,000 prefixes, a slow reader's third lap while catalogs are dropped, or the watch for oscillations under ordinary flapping.
+- Simulator seed `--meds` 7717002510 once left a stuck reader with a lost route. It passes at 0b9a948f, and the commit at which it failed is no longer in the repository, so it could not be traced.
+- `DISABLED_LongRepairs` passes, but only because mute sources are now allowed 5 s. It no longer shows that their waits add up to more than 1.5 s.

@@ -10,7 +10,7 @@
 
 **Test:** `GivingWay` in the router's unit tests. It uses the new interface, so only the meshes were seen to fail without the fix.
 
-**Cost:** On a host that other programs overload, routes that a neighbor has withdrawn or replaced in bulk can have their successors announced up to 14 s later. A late failover leaves the neighbor without a route for a while.
+**Cost:** On a host that other programs overload, routes that a neighbor has withdrawn or replaced in bulk can have their successors announced up to 10 s later. In one trial they took 5 s in place of 2. A late failover leaves the neighbor without a route for a while.
 The daemon reads its own waiting time from `/proc` up to 20 times a second, which was not measured.
 
-**Left:** One run in three was still 0.07 s late, so `test_standard_bgp` stays marked. Neighbors with export rules, with ADD-PATH or at a route server are sent everything as before.
+**Left:** Two partitions in four were still late, by up to 0.4 s, so `test_standard_bgp` stays marked. Neighbors with export rules, with ADD-PATH or at a route server are sent everything as before.
