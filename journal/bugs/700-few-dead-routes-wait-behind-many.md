@@ -25,4 +25,7 @@ The ratio is no measure of load or time. Any value above 1 gives the same kind o
 
 **Cost:** For slow readers, a further lane in each turn that has bad news, and up to a seventh more messages. Neither was measured.
 
+**A fault of the first version:** A model testing it found that 20,000 earlier losses were absorbed by 100,000 later ones, and lost their place. The earlier batch's worklist now goes on, and a batch that is larger than all before it always joins the largest.
+`test_early_losses_keep_their_place_before_a_later_backlog` has its script.
+
 **Left:** Routes that die in the same turn and lane as very many others go with those, as fast as the neighbor reads.

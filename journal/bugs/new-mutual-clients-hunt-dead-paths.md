@@ -25,10 +25,10 @@ A single reflection that makes up for a lost session with the originator does no
 
 ## The fix
 
-The first fix guessed from the topology what was dead. This one needs evidence. A reflected path is a *ghost* if its ORIGINATOR_ID or CLUSTER_LIST names a router
+The first fix guessed from the topology what was dead. This one needs evidence. A path that a client has reflected is a *ghost* if its ORIGINATOR_ID or CLUSTER_LIST names a router
 that has just withdrawn or replaced that very prefix on its own session with us (`ghosts.hpp`). The end of a session is no evidence.
 
-A ghost is still installed, and goes to every neighbor but the reflector clients with ADD-PATH. Those get the next exit in its place. Three rules keep that from costing a working route:
+A ghost is still installed, and goes to every neighbor but the ADD-PATH clients that reflect routes to us themselves. Those get the next exit in its place. Three rules keep that from costing a working route:
 
 - A client that holds a path from the ghost's source is kept up to date with it.
 - A client that holds a path from us, is due no other and offers us none, gets the ghost in place of a withdrawal.
@@ -48,7 +48,12 @@ Announcing those prefixes takes 100 CPU-seconds, since each of some 30 offers ma
 **Why a timer:** A router may withdraw a route from us alone and go on giving it to others. Its copies then work for ever, and no message tells them from ghosts.
 Evidence lasts 4 to 8 s, and at most 40 s under overload. An upgrade forgets it, and none is kept while memory is short.
 
-**Cost:** In that case, an ADD-PATH client that has another route gets the copy 4 to 8 s late. The evidence takes about 20 bytes for each neighbor and page of prefixes. Neither was measured.
+**Cost:** In that case, or when a border drains only its session with us, such a client that has another route gets the copy 4 to 8 s late. The evidence takes about 20 bytes for each neighbor and page of prefixes. Neither was measured.
+
+**Two faults of the first version**, both found by a model testing it:
+
+- Any reflected path could be a ghost, for any ADD-PATH client. Draining a border's session with one of two reflectors then left a client with the drained path alone for 7.8 s. Only paths between reflecting clients can close a circle, so only those count now.
+- A ghost was not looked at again if a sent path had its next hop and rank, so it could be withheld for good. That exception is gone.
 
 With 20,000 prefixes, the loss of one exit took under 7 s and the death of three reflectors under 8 s. Larger meshes [hunt without ADD-PATH too](704-plain-mutual-clients-hunt.md).
 

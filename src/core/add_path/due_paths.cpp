@@ -51,8 +51,9 @@ std::span<const DuePath> DuePaths::find(RowId row, PrefixGroup& ids) {
     choose_paths(contest.offers(), table_.sources, contest.column_of(routes.installed), profile,
                  family, std::cref(take));
   };
-  // Only such a client is sent another exit in a ghost's place.
-  if (!profile.reflector_client || !profile.path_ids[family]) {
+  // Only such a client can pass a ghost back to us, and is sent another exit in its place.
+  if (!profile.reflector_client || !profile.path_ids[family] ||
+      (ghosts_.reflectors(bank_.bank()) & bit(position_)) == 0) {
     choose(routes.offers(), [](OfferId /*offer*/) { return true; });
     return std::span{paths_}.first(count_);
   }
@@ -75,24 +76,8 @@ std::span<const DuePath> DuePaths::find(RowId row, PrefixGroup& ids) {
          [&](OfferId offer) { return std::ranges::count(withheld, offer) == 0; });
   if (!withheld.empty() && count_ == 0 && depends_on_us(routes, first_of(ids)))
     choose(routes.offers(), [this](OfferId /*offer*/) { return count_ == 0; });
-  if (!std::ranges::all_of(withheld, std::bind_front(&DuePaths::has_exit_of, this)))
-    ghosts_.note_withheld(ids);
+  if (!withheld.empty()) ghosts_.note_withheld(ids);
   return std::span{paths_}.first(count_);
-}
-
-// Whether one of the paths is the same route by a way that is no longer, so that it is not missed.
-bool DuePaths::has_exit_of(OfferId ghost) const {
-  const auto exit_of = [this](OfferId id) {
-    const Source& source = table_.source_of(id);
-    return std::pair{source.next_hop_of(table_.offers[id]).address,
-                     order_of(table_.offers.rank(id), source)};
-  };
-  const auto reflections = [this](OfferId id) {
-    return table_.offers[id].attributes().cluster_list_length();
-  };
-  return std::ranges::any_of(std::span{paths_}.first(count_), [&](const DuePath& path) {
-    return exit_of(path.offer) == exit_of(ghost) && reflections(path.offer) <= reflections(ghost);
-  });
 }
 
 // One that has a path from the ghost's source is kept up to date with that, which sets off no hunt.
@@ -136,6 +121,7 @@ SlotMask DuePaths::due_alike(RowId row, PrefixGroup ids, SlotMask among) const {
   const auto keep_our_side_of = [&](SlotMask those) {
     among &= (those & bit(position_)) != 0 ? those : ~those;
   };
+  keep_our_side_of(ghosts_.reflectors(bank_.bank()));
   for (const OfferId id : table_.rows[row].offers()) {
     if (among == 0 || !table_.offers.rank(id).is_eligible()) continue;
     effort::spend(3);

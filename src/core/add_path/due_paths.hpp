@@ -43,7 +43,6 @@ class DuePaths {
   void set_seed(std::uint64_t seed) { seed_ = seed; }
 
  private:
-  [[nodiscard]] bool has_exit_of(OfferId ghost) const;
   bool is_new_ghost(OfferId offer, PrefixGroup& ids);
   [[nodiscard]] SlotMask sender_of(OfferId offer) const;
   [[nodiscard]] bool depends_on_us(const Row& routes, PrefixId id) const;

@@ -10,7 +10,19 @@ constexpr Duration generation = Seconds{4};
 // Two of these leave a working path the time to spread within promise 3.
 constexpr Duration longest_generation = Seconds{20};
 
+bool is_reflected_by_a_client(const Table& table, OfferId offer) {
+  return offer != OfferId::none && table.source_of(offer).reflector_client &&
+         table.offers[offer].attributes().cluster_list_length() != 0;
+}
+
 }  // namespace
+
+void Ghosts::note_offer(OfferId offer) {
+  if (!is_reflected_by_a_client(table_, offer)) return;
+  const Slot sender = table_.neighbor_of(table_.offers.source_of(offer));
+  if (bank_of(sender) >= reflectors_.size()) reflectors_.resize(bank_of(sender) + 1);
+  reflectors_[bank_of(sender)] |= mask_of(sender);
+}
 
 void Ghosts::note_bad_news(const OfferChange& change, Instant now) {
   const Source& source = table_.sources[change.source];
@@ -46,8 +58,7 @@ PrefixMask Ghosts::taken_back_by(RouterId router, PageId page) const {
 }
 
 PrefixMask Ghosts::among(PrefixGroup ids, OfferId offer) {
-  if (next_forgetting_ == never || table_.offers[offer].attributes().cluster_list_length() == 0)
-    return 0;
+  if (next_forgetting_ == never || !is_reflected_by_a_client(table_, offer)) return 0;
   table_.unpack(offer, scratch_);
   effort::spend(4 + scratch_.cluster_list.size());
   PrefixMask ghosts = scratch_.originator ? taken_back_by(*scratch_.originator, ids.page) : 0;

@@ -18,6 +18,11 @@ class Ghosts {
  public:
   explicit Ghosts(const Table& table) : table_{table} {}
 
+  // Only a client that reflects routes to us can close a circle. These learn and tell who does.
+  void note_offer(OfferId offer);
+  [[nodiscard]] SlotMask reflectors(Bank bank) const {
+    return bank < reflectors_.size() ? reflectors_[bank] : 0;
+  }
   // For an offer that has been withdrawn or replaced.
   void note_bad_news(const OfferChange& change, Instant now);
   // We lack the processor time to pass on our news, which must not be forgotten before that.
@@ -43,6 +48,7 @@ class Ghosts {
   [[nodiscard]] PrefixMask taken_back_by(RouterId router, PageId page) const;
 
   const Table& table_;
+  std::vector<SlotMask> reflectors_;  // by bank; it may name some whose sessions have ended
   News recent_;
   News older_;
   PrefixQueue withheld_;

@@ -147,6 +147,7 @@ void PathSenders::offer_changed(const OfferChange& change) {
   if (change.before == OfferId::none) fate = Fate::working;
   if (fate != Fate::working && change.before != change.after)
     ghosts_.note_bad_news(change, exporter_.waits().now());
+  ghosts_.note_offer(change.after != OfferId::none ? change.after : change.before);
   ghosts_.cancel_withheld(change.group);
   note({PathNews::Kind::offer, change.group, {fate, change.source}});
   if (table_.sources[change.source].is_eligible() ||

@@ -16,6 +16,27 @@ SlotMask Rota::Entry::pending() const {
   return recipients;
 }
 
+// The earlier routes have the earlier deadline, so their worklist goes on.
+void Rota::Batch::absorb(Batch& other) {
+  if (other.number < number) {
+    std::swap(lane, other.lane);
+    number = other.number;
+  }
+  lane->absorb(*other.lane);
+}
+
+// One that is larger than all before it has no claim to pass any of them.
+void Rota::Entry::end_batch() {
+  if (batches.size() < 2) return;
+  Batch& largest = *std::ranges::max_element(batches.begin(), batches.end() - 1, {}, &Batch::size);
+  if (batches.back().size > largest.size) {
+    largest.size += batches.back().size;
+    largest.absorb(batches.back());
+    batches.pop_back();
+  }
+  join_comparable(batches);
+}
+
 void Rota::keep_open(std::size_t bytes) {
   open_bytes_ = bytes;
   for (const Entry& entry : entries_) {
@@ -39,7 +60,7 @@ void Rota::mark(Slot source, RowId row, SlotMask recipients) {
   }
   Entry& entry = entries_[at];
   if (!std::exchange(entry.is_last_open, true)) {
-    entry.batches.push_back({std::make_unique<Lane>(table_, holdings_)});
+    entry.batches.push_back({std::make_unique<Lane>(table_, holdings_), batches_begun_++});
     keep_open(open_bytes_);
   }
   entry.batches.back().lane->mark(row, recipients);
@@ -53,7 +74,7 @@ void Rota::keep_only(SlotMask recipients) {
         batch.lane->remove_recipient(position);
     }
     std::erase_if(entry.batches, [](const Batch& batch) { return batch.pending() == 0; });
-    if (std::exchange(entry.is_last_open, false)) join_comparable(entry.batches);
+    if (std::exchange(entry.is_last_open, false)) entry.end_batch();
   }
   std::erase_if(entries_, [](const Entry& entry) { return entry.batches.empty(); });
 }

@@ -34,11 +34,12 @@ class Rota {
  private:
   struct Batch {
     std::unique_ptr<Lane> lane;
+    std::uint64_t number = 0;      // in the order of their beginnings
     std::size_t size = 0;          // in marks
     SlotMask have_had_a_turn = 0;  // in their present lap
 
     [[nodiscard]] SlotMask pending() const { return lane->pending(); }
-    void absorb(const Batch& other) const { lane->absorb(*other.lane); }
+    void absorb(Batch& other);
   };
   struct Entry {
     Slot source = local_slot;
@@ -47,6 +48,7 @@ class Rota {
     SlotMask have_had_a_turn = 0;
 
     [[nodiscard]] SlotMask pending() const;
+    void end_batch();
   };
 
   // Returns those that had room. It goes by index, since serving can split a row, and mark that.
@@ -72,6 +74,7 @@ class Rota {
   Table& table_;
   const Holdings& holdings_;
   std::vector<Entry> entries_;  // its room is reserved, so none moves while it is served
+  std::uint64_t batches_begun_ = 0;
   std::size_t open_bytes_ = 0;
   std::uint8_t rounds_;
   std::array<std::uint8_t, bank_size> rounds_taken_{};

@@ -14,7 +14,7 @@ from harness.border import PREFIX
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker, start_with
-from harness.waiting import wait_equal
+from harness.waiting import wait_equal, wait_for
 
 PREFIXES = [f"20.{n >> 8}.{n & 255}.0/24" for n in range(20000)]
 
@@ -38,7 +38,8 @@ def test_a_ghost_is_withheld_until_it_has_lasted(network: Network, is_originator
     else:
         reflect(near, "9.9.9.9", "1.1.1.1")
         reflect(far, "9.9.9.9", "2.2.2.2", "1.1.1.1")
-    with_own.announce(PREFIX, path=[8, 9, 7])
+    with_own.announce(PREFIX, path=[8, 9, 7], more={
+        wire.ORIGINATOR_ID: wire.packed("8.8.8.8"), wire.CLUSTER_LIST: wire.packed("3.3.3.3")})
     wait_equal(lambda: [kestrel.neighbor(it)["received"] for it in (near, far, with_own)], [1] * 3)
     kestrel.wait_settled()
     wait_equal(lambda: paths_at(with_own), {PREFIX: [(7,)]})
@@ -48,7 +49,7 @@ def test_a_ghost_is_withheld_until_it_has_lasted(network: Network, is_originator
     wait_equal(lambda: withdrawn_from(with_own), [PREFIX + "#1"])
     wait_equal(lambda: paths_at(with_own), {PREFIX: [(7,)]})
     wait_equal(lambda: paths_at(leaf), {PREFIX: [(7,), (8, 9, 7)]})
-    assert len(withdrawn_from(leaf)) == 1  # it always had the other exit
+    assert withdrawn_from(leaf) == []  # it reflects nothing, so it can close no circle
 
 
 def announce(speaker: Speaker, *path: int) -> None:
@@ -99,3 +100,59 @@ def test_routes_with_a_backup_stay_behind_mutual_reflectors(network: Network, ev
     time.sleep(6)
     wait_equal(lambda: len(customer.routes()), len(PREFIXES))
     assert len(withdrawn_from(witness)) == before
+
+
+@pytest.mark.parametrize("are_clients", [False, True])
+def test_a_drained_session_makes_no_ghost_for_a_leaf(network: Network, are_clients: bool) -> None:
+    """The drain replaces the route at one reflector, and the copy by the other still works."""
+    one, other, client, border = (Kestrel(network) for _ in range(4))
+    one.add_neighbor(other, None, reflector_client=are_clients)
+    other.add_neighbor(one, None, reflector_client=are_clients)
+    one.add_neighbor(client, None, reflector_client=True, add_path="both")
+    client.add_neighbor(one, None, add_path="both")
+    for reflector in one, other:
+        reflector.add_neighbor(border, None, reflector_client=True)
+        border.add_neighbor(reflector, None)
+    customer = Speaker(network, 64501).attach(border, "customer")
+    provider = Speaker(network, 64502).attach(client, "provider")
+    peer = Speaker(network, 64503).attach(client, "peer")
+    start_with(one)
+    start_with(other)
+    start_with(border, customer)
+    start_with(client, provider, peer)
+    wait_equal(lambda: [it.summary()["established"] for it in (one, other)], [3, 2])
+    customer.announce(PREFIX)
+    provider.wait_route(PREFIX)
+    peer.announce(PREFIX, path=[peer.asn, customer.asn])
+    time.sleep(4)
+
+    border.ctl("drain", one.address, "--keep", "--wait", "0")
+    seconds_without = 0.0
+    for _ in range(200):
+        time.sleep(0.05)
+        seconds_without += 0.05 * (PREFIX not in provider.routes())
+    assert seconds_without < 3
+
+
+def test_ghost_with_a_like_exit_is_sent_in_the_end(network: Network) -> None:
+    kestrel = Kestrel(network)
+    border, one, other, client = (
+        PathSpeaker(network, 64500, kestrel, None, mode, reflector_client=True)
+        for mode in (0, 0, 0, RECEIVE))
+    start_with(kestrel, border, one, other, client)
+
+    def reflect(speaker: Speaker, originator: str, origin: int) -> None:
+        speaker.announce(PREFIX, path=[7, origin], more={
+            wire.NEXT_HOP: wire.packed("10.0.0.200"), wire.ORIGINATOR_ID: wire.packed(originator),
+            wire.CLUSTER_LIST: wire.packed(speaker.id)})
+
+    client.announce("198.51.100.0/24", more={wire.CLUSTER_LIST: wire.packed(client.id)})
+    border.announce(PREFIX, path=[7, 8, 8])
+    reflect(other, "99.9.9.9", 9)
+    wait_equal(lambda: len(client.routes()), 2)
+    border.withdraw(PREFIX)
+    time.sleep(0.5)
+    reflect(one, border.id, 8)
+
+    wait_equal(lambda: kestrel.routes()[PREFIX], (7, 8))
+    wait_for(lambda: (7, 8) in paths_at(client)[PREFIX], "the best route at the client", 20)

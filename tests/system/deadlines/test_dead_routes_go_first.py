@@ -94,3 +94,31 @@ def test_a_loss_passes_its_own_sources_earlier_losses(network: Network) -> None:
     held = [reader.session.routes.get(tables.prefix(index)) for index in OTHERS]
     kestrel.assert_never_reset(source, reader)
     assert not any(route and source.asn in route.path for route in held)
+
+
+def test_early_losses_keep_their_place_before_a_later_backlog(network: Network) -> None:
+    count, gap, size = 20_000, 3, 100_000
+    kestrel = Kestrel(network)
+    source, backup = (Speaker(network, asn).attach(kestrel, "provider") for asn in (64501, 64502))
+    reader = Speaker(network, 64504).attach(kestrel, "customer")
+    reader.receive_buffer = 16384
+    start_with(kestrel, source, backup, reader)
+    many, early = range(size), range(size, size + count)
+    for speaker in source, backup:
+        speaker.send(tables.announcements(speaker, [*many, *early], per_set=5))
+        wait_equal(lambda: kestrel.neighbor(speaker)["received"], size + count)
+        wait_equal(lambda: len(reader.session.routes), size + count)
+    kestrel.wait_settled()
+    later = tables.withdrawals(many)
+    reader.bytes_per_second = 40_000
+
+    source.send(tables.withdrawals(early))
+    time.sleep(gap)
+    source.send(later)
+    time.sleep(DEADLINE - gap)
+
+    held = [reader.session.routes.get(tables.prefix(index)) for index in early]
+    reader.bytes_per_second = None
+    kestrel.assert_never_reset(source, reader)
+    dead = sum(route is not None and source.asn in route.path for route in held)
+    assert dead == 0
