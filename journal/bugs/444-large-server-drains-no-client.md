@@ -15,5 +15,4 @@ Smaller routers keep their 3 s, since the manual has promised them a stop within
 
 **Cost:** Such a server's stop takes as long as its slowest client reads, up to about 65 s. It routes all the while, and a second signal still ends the wait.
 
-**A bound that did not fit:** The new unit test first failed on its fixture's bound of a million calls of the rules in a turn, which was set for 70 clients. With 330, a turn made 2.9 million.
-The least step of any walk is 64 rows for every client, at a reload as at a stop. So the test's bound now grows with the clients, and the step was not made smaller.
+**Left:** Such a stop takes long turns, which is [bug 705](705-a-large-servers-walk-takes-long-turns.md).

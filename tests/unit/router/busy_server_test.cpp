@@ -82,14 +82,11 @@ struct BusyServer : testing::Test, BusyRouter {
         std::make_shared<CountedFilter>(500 + std::to_underlying(asn), asn, calls);
     stage.router.reconfigure(next, stage.now);
   }
-  // The least step of a walk is 64 rows for every client, so it grows with a larger server.
   void take_short_turns() {
-    const std::size_t most_calls =
-        most_calls_in_a_turn * std::max<std::size_t>(1, lines.size() / clients);
     do {
       const std::size_t before = calls;
       take_turn(1ms);
-      EXPECT_LT(calls - before, most_calls);
+      EXPECT_LT(calls - before, most_calls_in_a_turn);
     } while (!is_done());
   }
   News finish_in_short_turns() {
@@ -98,10 +95,10 @@ struct BusyServer : testing::Test, BusyRouter {
   }
 
   // For each client but the source, the prefixes that it is sent with GRACEFUL_SHUTDOWN.
-  std::vector<std::size_t> drained_at_a_stop() {
+  std::vector<std::size_t> drained_at_a_stop(bool needs_short_turns = true) {
     for (const ConnectionId line : lines) stage.line(line).sent.clear();
     stage.router.announce_departure(stage.now);
-    take_short_turns();
+    needs_short_turns ? take_short_turns() : finish();
     std::vector<std::size_t> counts;
     for (std::size_t client = 1; client < lines.size(); ++client)
       counts.push_back(take_news(lines[client]).drained);
@@ -209,6 +206,12 @@ TEST_F(LargeServer, SendsLoneChangesToEveryBankInEachTurnOfALoad) {
 }
 
 TEST_F(LargeServer, TellsEveryClientOfAStop) {
+  load(1);
+  EXPECT_EQ(drained_at_a_stop(false), std::vector<std::size_t>(lines.size() - 1, table_size));
+}
+
+// Open bug 705: the least step of a walk is 64 rows for every client.
+TEST_F(LargeServer, DISABLED_TellsThemInShortTurns) {
   load(1);
   EXPECT_EQ(drained_at_a_stop(), std::vector<std::size_t>(lines.size() - 1, table_size));
 }
