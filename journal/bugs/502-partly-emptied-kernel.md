@@ -18,7 +18,7 @@ The wait remains while a neighbor on a link that kept its routes is absent too, 
 **A first version** had no tags, and went by the listing alone. It was written but not run. It could not tell a lost link from that of a controller, whose next hops are all elsewhere, and needed a timer for routes that are announced but never written.
 
 **Regression,** found by a model testing the fix. At first it applied with `install` too. A link that once gave the default route kept its tag, so its provider was not awaited, and customers lost that provider's other routes.
-The test is `test_routes_that_install_has_come_to_reject_are_not_lost`.
+The tests are `test_stale_link_tag_ends_the_wait.py` and `test_routes_that_install_has_come_to_reject_are_not_lost`.
 
 The same model found that each deleted link left its tag for good. Those now go when the next link is tagged. A link that is deleted and made again has a new index, so its neighbors are still awaited.
 That is **still open**, and no fix was tried. `test_remade_link_is_called_preserved.py` counts the tags, and is marked for the wait.
