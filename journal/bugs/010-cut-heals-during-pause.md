@@ -48,6 +48,17 @@ suspect already, and its gap passed for an empty queue. The watch now sees for i
 Without both a cut and BFD to go by, a backlog that is still arriving 12 s after the pause keeps the routes. At 48 kbit/s they are still there after 20 s.
 The receiver cannot mend that, since a live neighbor puts the same bytes on the wire. `test_a_backlog_that_outlasts_the_deadline` shows it between Kestrels, and `test_a_backlog_that_is_not_a_kestrels` with other software. Both are marked.
 
+Two more tests pause the sender in the middle of a long transfer. Each case was run 20 times at once, on three cores of a busy machine.
+
+| test | case | the routes went after | mark |
+| --- | --- | --- | --- |
+| `test_a_pause_in_the_middle_of_a_long_transfer` | 48 kbit/s | over 20 s | `known_bug` |
+| | 256 kbit/s | 14.3 to 18.7 s | `known_race` |
+| `test_backlog_in_short_segments.py`, which adds a cut | a password at 96 kbit/s | 19.2 s in two runs, and under 11 s in the rest | `known_race` |
+| | the other seven | 7.1 to 13.3 s | none |
+
+In those two runs the link was taken into use again during the pause, and only the hold timer removed the routes. Why the late bytes passed for a sign of life was not traced.
+
 ## A bound at the sender failed
 
 A socket was to hold no more, unsent or in flight, than its link delivers in a second, plus three segments. Bytes in flight counted, because the link's own queue holds most of the backlog.

@@ -29,4 +29,4 @@ But the common case paid for it. With one silent link and a peer's backup in an 
 
 So it would lose 1.8 s of deliverable packets in a single failure, to save 0.1 s of undeliverable ones in a double failure. Any order between two routers makes one of them wait, since neither can know that the other's link still works.
 
-**Test.** `test_the_second_link_is_suspect_before_the_first_withdrawal` in `tests/system/deadlines/test_circle_of_three.py`, which is marked. The first test is unchanged, and can still fail on a busy machine.
+**Test.** `test_the_second_link_is_suspect_before_the_first_withdrawal` in `tests/system/deadlines/test_circle_of_three.py`, which is marked. `test_both_links_are_silent` can fail on a busy machine, and is marked too. `test_both_links_are_silent_on_a_quiet_host` is the same case, unmarked, and runs alone.

@@ -45,4 +45,5 @@ A router now waits at most 1.4 s for its turn, and the traffic moves 0.5 s befor
 
 In `kestrel-sim corners --trials 10`, whose round trips are up to 0.4 s, 80 of 720 demotions then had a gap, where 410 had before this work. All 80 were behind a route server, and the longest flap fell from 21 to 12 s.
 Sixteen providers 0.8 s from their route server still rest within 30 s in each of 100 runs. Four on real daemons took 17 s in one run, against 5 s with the longer stays.
-Four providers that meet directly, at a route server and at an upstream now have a gap with round trips of 0.8 s, which took eight before. The disabled story `DistantCrowd/LeavingInTurn` has that case, and one behind a route server.
+Four providers that meet directly, at a route server and at an upstream now have a gap with round trips of 0.8 s, which took eight before. Two still have none (`DistantPair/LeavingInTurn`).
+The disabled story `DistantCrowd/LeavingInTurn` has two cases with four providers, which passed with the longer wait, one with eight, and one behind a route server. Each was run with the shorter wait, and has one gap.

@@ -137,9 +137,14 @@ INSTANTIATE_TEST_SUITE_P(Distant, LeavingInTurn,
                          testing::Combine(testing::Values(Between::nothing, Between::core_routers),
                                           testing::Values(400), testing::Bool(),
                                           testing::Values(2U, 4U)));
+INSTANTIATE_TEST_SUITE_P(DistantPair, LeavingInTurn,
+                         testing::Combine(testing::Values(Between::every_way), testing::Values(400),
+                                          testing::Bool(), testing::Values(2U)));
 // Bug 680, the rest: the last news takes longer than a route may stay.
 INSTANTIATE_TEST_SUITE_P(DISABLED_DistantCrowd, LeavingInTurn,
-                         testing::Values(std::tuple{Between::every_way, 400, true, 4U},
+                         testing::Values(std::tuple{Between::every_way, 400, false, 4U},
+                                         std::tuple{Between::every_way, 400, true, 4U},
+                                         std::tuple{Between::every_way, 400, true, 8U},
                                          std::tuple{Between::route_server, 200, false, 4U}));
 
 }  // namespace

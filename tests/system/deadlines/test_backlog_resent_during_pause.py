@@ -107,6 +107,17 @@ def test_a_backlog_that_outlasts_the_deadline(network: Network, keys: dict[str, 
         assert link.seconds_until_gone_for_good(10_000, cut_for) < DEADLINE
 
 
+@pytest.mark.parametrize("kbit", [
+    pytest.param(48, marks=known_bug("bug 10, with nothing but the backlog to go by")),
+    pytest.param(256, marks=known_race("bug 10, by as little as 0.3 s"))])
+def test_a_pause_in_the_middle_of_a_long_transfer(network: Network, kbit: int) -> None:
+    link = SlowLink(network, kbit)
+    link.flood(60_000)
+    time.sleep(4)
+    with symptom():
+        assert link.seconds_with_route(link.pause()) < DEADLINE
+
+
 @known_race("bug 10, if the neighbor is of another make")
 def test_a_backlog_that_is_not_a_kestrels(network: Network) -> None:
     router = Kestrel(network, 64500)

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from harness.firewall import dropping
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
@@ -55,6 +57,11 @@ def circling_packets(network: Network, silent_links: int, later: float = LATER) 
     assert [router.neighbor(customer)["suspicions"] for router in (one, other)] == [
         1, silent_links - 1]
     return expired_packets(router.host for router in routers)
+
+
+@pytest.mark.alone  # other work can delay a router enough for bug 621
+def test_both_links_are_silent_on_a_quiet_host(network: Network) -> None:
+    assert circling_packets(network, silent_links=2) == 0
 
 
 @known_race("bug 621, on a busy host")
