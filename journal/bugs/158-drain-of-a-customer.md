@@ -29,20 +29,26 @@ A rule that does not ask what is installed oscillates, if one router has that se
 **Between two reflectors**, as a model trying to break the fix found, each moved to the other's copy, which was still untagged, and so withdrew its own. The lingering route was then not the installed one, and
 the peer's won. Now a lingering route does not yield to a copy from the same router of ours. Only an installed route lingers, as before.
 
-## A stop, and the drain of an iBGP session (mended)
+## The drain of an iBGP session (mended)
 
 **How it showed:** The provider got the tag, but the withdrawal followed within a second.
 
-**Cause:** Both sent LOCAL_PREF 0 at once, so nothing lingered. Asking for that at a stop had been tried and undone, because traffic then stayed on the stopping router until its sessions closed.
+**Cause:** The drain sent LOCAL_PREF 0 at once, so nothing lingered.
 
-**Fix:** Both now have two steps, of which the first asks the iBGP neighbors to let the routes linger. A stop spends on it the 3 s that it already allowed for sending, so its longest time is unchanged and it has no new timer.
-If only one session or a reflector goes, another reflector's copy of the route is good and must take over at once. LOCAL_PREF 2 in place of 1 says so. Older Kestrels and other makes move at once on either.
+**Fix:** It now has two steps, of which the first asks the neighbor to let the routes linger. Since only one session goes, another reflector's copy of the route is good and must take over at once.
+LOCAL_PREF 2 in place of 1 says so. Older Kestrels and other makes move at once on either.
 
 **Test:** `test_the_provider_has_a_second_to_act_on_the_tag` in `test_drain_steps.py`, which was marked. `test_drain_of_an_ibgp_session.py` guards the redundant reflectors.
 
-**Cost:** A router with customers' routes and iBGP neighbors takes 5 s to stop in place of 2, and the drain of an iBGP session takes two waits. Those times follow from the code, and were not measured.
+**Cost:** Such a drain takes two waits.
 
-## Still open
+## A stop (a failed attempt)
+
+A stop got the same two steps, and spent on the first the 3 s that it allows for sending. That passed its test 20 times, and was undone.
+A model testing it found that the second step, which alone moves the traffic, then had only 2 s. With 15,000 customers' routes at 4 Mbit/s, the other border still used about 4,000 at the close, against none before (`test_stop_moves_customers_routes.py`).
+Giving each step its own 3 s would let a stop take 13 s, where the manual promises 10. The case is marked again.
+
+## Also open
 
 Each case costs packets for as long as a withdrawal travels, and has a marked test in `test_drain_steps.py`. No code was tried for either.
 

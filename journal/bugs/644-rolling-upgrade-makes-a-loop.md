@@ -11,7 +11,7 @@ An old reflector does ask that of the old routers, so we too compare all MEDs an
 
 **Not chosen:** Reading the hidden MED as absent mends the case without MEDs, but the true MED is lost. That was reasoned, and not built.
 
-**Test:** `tests/system/routes/test_beside_an_old_reflector.py`, with a scripted old router. The finder's script, with the real c543695c, passes too.
+**Test:** `tests/system/routes/test_beside_an_old_reflector.py`, with a scripted old router. `tests/system/restarts/test_rolling_upgrade_makes_no_loop.py` needs a build of c543695c.
 
 **Cost:** Seven bytes in an iBGP OPEN, and some code that serves only the old version.
 

@@ -13,6 +13,6 @@ The reflector preferred the client's route, while the client preferred the one t
 
 **Fix:** The rule is undone.
 
-**Test:** `test_crossing_meds_settle.py` and `test_meds_and_routers_on_the_way.py`, in `tests/system/routes`. The case with `send_backup` has no test of its own.
+**Test:** `test_crossing_meds_settle.py`, `test_meds_and_routers_on_the_way.py`, `test_two_reflectors_agree_on_meds.py` and `test_borders_backup_makes_no_loop.py`, in `tests/system/routes`.
 
 **Cost:** Bug 156 is open again at borders of other makes.

@@ -230,7 +230,7 @@ void Forecast::add_future(const SessionFate& fate) {
   ExportProfile exports = make_export_profile(
       settings_, successor, connection.link,
       is_kept ? connection.agreement : agreement_after_reset(neighbor, successor), draining);
-  if (is_kept) exports.leaving = router_.output().profile(slot)->leaving;
+  if (is_kept) exports.asks_to_linger = router_.output().profile(slot)->asks_to_linger;
   for (const Slot source : neighbor.slots()) {
     futures_[source] = {true, import_profile(fate, source, connection.link, connection.agreement),
                         exports.families};

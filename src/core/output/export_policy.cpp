@@ -40,7 +40,7 @@ bool has_unheeded_shutdown(Offer offer) {
 // has the one that it came with.
 std::optional<std::uint32_t> request_to_linger(Assessment assessment, const Attributes& route,
                                                bool is_reflected, const ExportProfile& profile) {
-  if (profile.draining && profile.leaving == Leaving::nothing) return std::nullopt;
+  if (profile.draining && !profile.asks_to_linger) return std::nullopt;
   if (assessment.linger >= Linger::in_our_as) {
     const bool is_exit_drained = !is_reflected || route.local_pref == lingering_local_pref;
     return is_exit_drained ? lingering_local_pref : rerouting_local_pref;
@@ -48,8 +48,7 @@ std::optional<std::uint32_t> request_to_linger(Assessment assessment, const Attr
   if (!profile.draining || assessment.reach != Reach::everyone ||
       route.has(Community::graceful_shutdown))
     return std::nullopt;
-  return profile.leaving == Leaving::router && !is_reflected ? lingering_local_pref
-                                                             : rerouting_local_pref;
+  return rerouting_local_pref;
 }
 
 // No rule may turn a request into a usual route, or lead it out of our AS. RFC 7999 §3.2 has
@@ -87,7 +86,7 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.replaced_as,
                       of.removes_meds,
                       of.draining,
-                      of.leaving,
+                      of.asks_to_linger,
                       of.four_byte_as,
                       of.extended_next_hop,
                       of.message_limit,

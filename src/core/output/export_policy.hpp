@@ -29,10 +29,6 @@ struct NextHop {
   bool operator==(const NextHop&) const = default;
 };
 
-// What is going away, in the first step of an iBGP session's drain. The neighbor is then asked to
-// let our own and customers' routes linger (decision/lingering.hpp).
-enum class Leaving : std::uint8_t { nothing, session, router };
-
 // Everything that decides which routes one neighbor gets, and in what bytes.
 struct ExportProfile {
   Asn own_asn{};
@@ -65,7 +61,8 @@ struct ExportProfile {
   PerFamily<bool> path_ids{};
   bool takes_backup = false;
   std::uint8_t multipath = 1;  // the most routes that share our traffic, if it has path ids
-  Leaving leaving = Leaving::nothing;
+  // In the first step of an iBGP session's drain; see decision/lingering.hpp.
+  bool asks_to_linger = false;
 
   [[nodiscard]] bool takes_other_paths() const {
     return takes_backup || path_ids.ipv4 || path_ids.ipv6;

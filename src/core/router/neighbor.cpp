@@ -194,9 +194,8 @@ ExportProfile Neighbor::export_profile(const Connection& connection) const {
   ExportProfile profile =
       make_export_profile(parts_.settings, config_, connection.link, connection.agreement,
                           draining_ || (parts_.is_departing && !helps_us_restart()));
-  if (!profile.draining || profile.relationship != Relationship::internal) return profile;
-  if (parts_.is_departing ? parts_.lets_routes_linger && !draining_ : is_lingering())
-    profile.leaving = parts_.is_departing ? Leaving::router : Leaving::session;
+  profile.asks_to_linger =
+      profile.relationship == Relationship::internal && is_lingering() && !parts_.is_departing;
   return profile;
 }
 

@@ -80,8 +80,7 @@ struct RouterParts {
   Agenda agenda;
   boost::unordered_flat_map<ConnectionId, Slot> owners;
   bool is_departing = false;
-  bool lets_routes_linger = false;  // in the first step of that
-  bool owes_synced = false;         // to some neighbor
+  bool owes_synced = false;  // to some neighbor
   RollCall roll_call{host};
   std::weak_ptr<const RoaTable> latest_awaited_roas;
   // After a graceful restart of ours: until when neighbors may have our routes from before.

@@ -34,9 +34,8 @@ class Router {
   void begin_recovery(Instant now);
   // For [[originate]]. Call it whenever the host changes; a reload looks at the same view again.
   void follow_host(const NetworkView& host);
-  // Asks every neighbor to prefer other routes to ours (RFC 8326), for good. In a first
-  // step, our other routers may be asked to let our own and customers' routes linger.
-  void announce_departure(Instant now, bool lets_routes_linger = false);
+  // Asks every neighbor to prefer other routes to ours (RFC 8326), for good.
+  void announce_departure(Instant now);
   // Closes every session for good, and tells each neighbor that is not to keep our routes.
   void shut_down(std::string_view message, Instant now);
 

@@ -22,23 +22,6 @@ Duration time_for_sending(const Router& router) {
   return held_by_clients > large_exchange ? time_to_converge : longest_sending;
 }
 
-// Our other routers may pass a customer's routes to providers, who must see the tag before those
-// routers prefer a peer's route and withdraw them.
-bool has_customers_to_hand_over(const Router& router) {
-  const auto has_any = [&](auto is_meant) {
-    return std::ranges::any_of(router.neighbors(), [&](const auto& neighbor) {
-      return neighbor->is_established() &&
-             is_meant(*neighbor, neighbor->config().session.relationship);
-    });
-  };
-  return has_any([](const Neighbor& neighbor, Relationship kind) {
-           return kind == Relationship::internal && !neighbor.helps_us_restart();
-         }) &&
-         has_any([](const Neighbor& neighbor, Relationship kind) {
-           return has_trait(kind, trait::gets_transit) && neighbor.accepted() > 0;
-         });
-}
-
 }  // namespace
 
 Departure::Departure(Router& router, Instant now)
@@ -49,18 +32,12 @@ Departure::Departure(Router& router, Instant now)
                                               neighbor->advertised() > 0 &&
                                               !neighbor->helps_us_restart();
                                      })},
-      lingering_ends_{has_customers_to_hand_over(router) ? now + longest_sending : never},
       sent_by_{now + time_for_sending(router)} {
-  if (is_needed_) router.announce_departure(now, lingering_ends_ != never);
+  if (is_needed_) router.announce_departure(now);
 }
 
 Instant Departure::advance(Instant now) {
   if (!is_needed_ || now >= moved_at_) return never;
-  if (lingering_ends_ != never) {
-    if (now < lingering_ends_) return lingering_ends_;
-    lingering_ends_ = never;
-    router_.announce_departure(now);
-  }
   if (moved_at_ == never && (now >= sent_by_ || router_.is_settled()))
     moved_at_ = now + time_to_move;
   return moved_at_ == never ? now + poll_interval : moved_at_;

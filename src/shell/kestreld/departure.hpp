@@ -18,7 +18,6 @@ class Departure {
  private:
   Router& router_;
   bool is_needed_;
-  Instant lingering_ends_;  // `never` if there is no such step, or it is over
   Instant sent_by_;
   Instant moved_at_ = never;
 };

@@ -15,7 +15,6 @@ from harness.kestrel import Kestrel
 from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker
-from harness.waiting import wait_equal, wait_for
 
 
 @pytest.mark.parametrize("has_rule, has_add_path", [(True, True), (False, True), (True, False)],
@@ -40,14 +39,11 @@ def test_packets_leave_the_as(network: Network, has_rule: bool, has_add_path: bo
         end_table(provider)
     reflector.wait_established(main, spare)
 
-    wait_equal(lambda: len(reflector.query("show", "route", PREFIX)), 2)
-    time.sleep(3)
-
-    def leaves() -> bool:
-        gateways = [gateway_to(border.host, INSIDE) for border in (main, spare)]
-        return (all(router.summary()["settled"] for router in (reflector, main, spare))
-                and all(gateways) and gateways != [spare.address, main.address])
-    wait_for(leaves, "the borders to stop sending packets to each other", 57)
+    time.sleep(61)
+    gateways = [gateway_to(border.host, INSIDE) for border in (main, spare)]
+    assert all(router.summary()["settled"] for router in (reflector, main, spare))
+    assert None not in gateways
+    assert gateways != [spare.address, main.address], "each border forwards to the other"
 
 
 @pytest.mark.parametrize("with_rule", [

@@ -172,7 +172,8 @@ def test_the_tag_comes_first_when_the_customer_sends_it(network: Network) -> Non
 
 
 @pytest.mark.parametrize("cause", [
-    "stop", "near drains far", "far drains near",
+    "near drains far", "far drains near",
+    pytest.param("stop", marks=known_race("bug 158, at a stop")),
     pytest.param("customer", marks=known_race("bug 158, if the customer sends the tag"))])
 def test_the_provider_has_a_second_to_act_on_the_tag(network: Network, cause: str) -> None:
     carrier = carrier_with_a_peers_route(network)
