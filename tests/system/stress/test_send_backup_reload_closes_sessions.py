@@ -52,8 +52,9 @@ def test_no_session_is_closed(network: Network, room_mib: int) -> None:
     border.assert_keeps(*border.colleagues)
 
 
-def test_a_forced_reload_costs_only_those_sessions(network: Network) -> None:
-    border = Border(network, room_mib=2)
+@pytest.mark.parametrize("room_mib", [2, 5])
+def test_a_forced_reload_costs_only_those_sessions(network: Network, room_mib: int) -> None:
+    border = Border(network, room_mib)
     border.kestrel.ctl("reload", "--force")
     border.assert_keeps()
 
