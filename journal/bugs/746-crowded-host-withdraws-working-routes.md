@@ -6,10 +6,10 @@
 
 **Cause.** A failover counted as late from 6 s before its deadline, and a hold timer expires 5 s before it.
 
-**Fix.** It is late only once half of the time from the repair's start to the deadline has gone too.
+**Fix.** It is late only once half of the time from that link's first failover to the deadline has gone too.
 
-**Test.** `tests/system/deadlines/test_crowded_host_withdraws_working_routes.py`, which failed for its finder.
+**Test.** `tests/system/deadlines/test_crowded_host_withdraws_working_routes.py`, which failed before.
 
 **Cost.** Where a cut takes 4 s to notice, the withdrawals begin a second later. The crowded meshes were not measured again.
 
-**What remains.** The repair's start is that of the first large loss. A hold timer that expires within 10 s of another large loss, on an overloaded host, can still bring withdrawals at once. That is from reading.
+**What failed.** At first the time ran from the first large loss of any source. A tester showed that another neighbor's withdrawals, 5 s earlier, used it up. That is the test's first case.

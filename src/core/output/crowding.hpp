@@ -21,7 +21,6 @@ class Crowding {
   // A large loss has lately met an overloaded host.
   [[nodiscard]] bool is_crowded(Instant now) const { return now < crowded_until(); }
   [[nodiscard]] bool gives_way(Instant now) const { return now < pause_until_ && is_crowded(now); }
-  [[nodiscard]] Instant repair_began() const { return repair_began_; }
   [[nodiscard]] Instant next_run(Instant now) const;
 
  private:

@@ -32,7 +32,6 @@ class Waits : private RowFollower {
   void set_time(Instant now) { second_ = second_of(now_ = now); }
   [[nodiscard]] Instant now() const { return now_; }
   Crowding& crowding() { return crowding_; }
-  [[nodiscard]] const Crowding& crowding() const { return crowding_; }
   [[nodiscard]] bool is_crowded() const { return crowding_.is_crowded(now_); }
   [[nodiscard]] bool gives_way() const { return crowding_.gives_way(now_); }
 

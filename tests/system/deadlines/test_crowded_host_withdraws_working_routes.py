@@ -14,6 +14,7 @@ from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
 
 PREFIXES = [f"11.{index >> 8}.{index & 255}.0/24" for index in range(20_000)]
+OTHERS = [f"12.{index >> 8}.{index & 255}.0/24" for index in range(1000)]
 MAIN = 64501
 
 
@@ -24,16 +25,21 @@ def send_table(speaker: Speaker) -> None:
 
 
 @pytest.mark.alone
-@pytest.mark.parametrize("busy_programs", [40, 0], ids=["trigger", "control"])
-def test_the_backup_replaces_the_routes(network: Network, busy_programs: int) -> None:
+@pytest.mark.parametrize("has_other_loss, busy_programs", [(True, 20), (False, 40)])
+def test_the_backup_replaces_the_routes(network: Network, has_other_loss: bool,
+                                        busy_programs: int) -> None:
     router, main = Kestrel(network), Kestrel(network, MAIN)
     router.add_neighbor(main, "peer")
     main.add_neighbor(router, "peer")
     source = Speaker(network, 64510).attach(main, "customer")
     backup = Speaker(network, 64502).attach(router, "provider")
     customer = Speaker(network, 64503).attach(router, "customer")
+    third = Speaker(network, 64504).attach(router, "provider")
     start_with(main, source)
-    start_with(router, backup, customer)
+    start_with(router, backup, customer, third)
+    third.send(b"".join(third.announcement([prefix], [third.asn, 200_000 + index])
+                        for index, prefix in enumerate(OTHERS)))
+    end_table(third)
     send_table(source)
     send_table(backup)
     end_table(customer)
@@ -42,7 +48,7 @@ def test_the_backup_replaces_the_routes(network: Network, busy_programs: int) ->
         return sum(path[1] == MAIN for path in customer.routes().values())
 
     wait_equal(through_main, len(PREFIXES))
-    time.sleep(3)
+    time.sleep(17 if has_other_loss else 3)  # until the good news of the start is forgotten
     core = max(os.sched_getaffinity(0))
     os.sched_setaffinity(router.process.pid, {core})
     loop = ["taskset", "-c", str(core), "timeout", "40", "sh", "-c", "while :; do :; done"]
@@ -52,7 +58,10 @@ def test_the_backup_replaces_the_routes(network: Network, busy_programs: int) ->
         began, seen = time.monotonic(), []
         while time.monotonic() < began + 25:
             time.sleep(0.3)
-            missing, old = len(PREFIXES) - len(customer.routes()), through_main()
+            if has_other_loss and time.monotonic() > began + 3:
+                third.withdraw(*OTHERS)
+                has_other_loss = False
+            missing, old = len(set(PREFIXES) - set(customer.routes())), through_main()
             if missing or old < len(PREFIXES):
                 seen.append((round(time.monotonic() - began, 1), missing, old))
             if not missing and not old:
@@ -61,5 +70,5 @@ def test_the_backup_replaces_the_routes(network: Network, busy_programs: int) ->
         for program in programs:
             program.terminate()
             program.wait()
-    assert len(withdrawn_from(customer)) == 0, seen
+    assert len(set(withdrawn_from(customer)) - set(OTHERS)) == 0, seen
     assert through_main() == 0
