@@ -22,6 +22,10 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 - In a detour, the withdrawal for an export filter that refuses the new route also waits, so new routes may overtake it as in [217](bugs/217-detours-trip-a-limit.md).
 - A random mesh showed brief gaps and dead routes after a kill and after a neighbor's removal (seen once, and not traced).
 - Not tried: silences a moment apart at two providers of two routers each; a second withdrawal, or four providers in step, with full tables; a swamped router with filters at full size.
+- When a border stops and its customer's second link is behind a reflector, the provider briefly sees GRACEFUL_SHUTDOWN (seen in 4 of 6 runs at 0b9a948f, and since).
+- A stop or a drain on a crowded host may pause its own GRACEFUL_SHUTDOWN tags, by [giving way](giving-way.md).
+- `--meds` seeds 64200003 and 7700200033 never settle, alike at 0b9a948f. They are probably bug 156, and were not traced.
+- After six health checks that read our OPEN, a restarting neighbor's first call gets a Cease. Whether other makes keep our stale routes then was not tried.
 
 ## Catalogs
 

@@ -76,3 +76,6 @@ In one run, it took 10.9 s in the first case and 11.3 s in the last, and the thi
 It can never help with other software or a proxy, nor on a link that slows down after it has proved fast.
 
 `test_distant_neighbor_misses_the_deadline.py` and `test_queue_of_a_second_throttles_withdrawals.py` guard against another such attempt.
+
+Three cases of `test_backlog_in_short_segments.py` at 256 kbit/s passed 40 runs each, but took from 7.1 to 13.7 s of their 14, with no gap below the limit. The same backlog takes a longer transfer past it.
+So they are marked as races too, although they were not seen to fail. Their limit and workload are the finder's.
