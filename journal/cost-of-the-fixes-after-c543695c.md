@@ -25,3 +25,21 @@ The command is that of [the benchmarks](../docs/benchmarks.md#many-daemons). Bot
 | peak memory, GiB | 46.4 | 47.3 |
 
 The heal is about a second slower than at 6ccd5251. Those two did not run in turn, and the cause was not traced.
+
+## At 8ef5d421
+
+This is the same mesh, in turn with 0b9a948f, which has the daemon of 1700af03. Promises 1 to 4 held in all six runs, and no session was reset.
+
+| each run | 0b9a948f | 8ef5d421 |
+| --- | --- | --- |
+| cold start, seconds | 22.46, 15.45, 14.80 | 15.57, 15.04, 14.69 |
+| a small member's cut | 0.55, 0.55, 0.58 | 0.67, 0.67, 0.67 |
+| the carrier's cut | 1.44, 1.02, 1.02 | 1.27, 1.26, 1.14 |
+| a large member's cut | 1.83, 0.72, 0.77 | 0.78, 0.77, 0.82 |
+| partition | 2.70, 2.35, 2.60 | **4.65, 4.58, 4.52** |
+| its processor seconds | 71, 66, 72 | 130, 127, 125 |
+| heal | 4.44, 3.95, 4.72 | 5.21, 4.46, 5.00 |
+| peak memory, GiB | 47.4, 47.4, 47.2 | 47.3, 47.3, 47.3 |
+
+**A partition takes 1.8 times as long.** It is detected sooner, but its repair takes 3.1 to 3.3 s in place of 0.5 to 0.7, with about as many updates. The cause was not traced.
+[Giving way](giving-way.md) and the longer stays of bug 680 are the first suspects.

@@ -41,3 +41,8 @@ It ran no test and planted no bug, so the verdicts rest on reading. The simulato
 | The new cases marked `known_race`, for bugs 10, 312, 680 and 704 | Neither the symptom nor its absence fails them. Only their other steps can |
 | The disabled cases for bugs 312, 680 and 705 | They do not run, so nothing shows when their bugs are mended or get worse |
 | `test_all_meds_are_compared_while_the_session_lasts` | Its check of `plan` only requires a word to be absent, so it would pass if `plan` were reworded. Its other checks can fail |
+
+## Later changes, which no reader has seen
+
+The forced reload got its case of 5 MiB, and the four scripts for bugs 746, 747, 749 and 750 were adopted. The two for 746 share one test, without their controls.
+Three cases of `test_backlog_in_short_segments.py` were marked as races, which is looser than their script.

@@ -256,6 +256,7 @@ void KernelLink::renew_next_hops(Neighbor& neighbor, Connection& connection) {
 }
 
 void KernelLink::warm_up() {
+  router_.decide();  // a table that has just been read is not yet in the kernel's backlog
   const Instant again = warm_up_->advance(Clock::now());
   warm_up_timer_.set(again);
   if (again != never) return;
