@@ -23,7 +23,7 @@ def test_few_losses_pass_a_backlog(network: Network, per_path: int) -> None:
     reader = Speaker(network, 64504).attach(kestrel, "customer")
     reader.receive_buffer = 16384
     start_with(kestrel, source, backup, reader)
-    for speaker, tail in (source, []), (backup, [9]):
+    for speaker, tail in (source, list[int]()), (backup, [9]):
         step = min(per_path, 500)
         speaker.send(b"".join(
             speaker.announcement([tables.prefix(index) for index in range(at, at + step)],
