@@ -51,3 +51,8 @@ Two tests failed while the plain and the sanitized system tests ran together, be
 
 - In `test_more_removals_than_the_kernel_can_report_are_put_back`, the test's own `ip` took two minutes, with the daemon stopped. Its sessions had then expired. That matches [436](bugs/436-tests-share-the-routing-lock.md).
 - In `test_bfd_slowing_reload`, BIRD declared a sanitized daemon down at an interval of 10 ms. One of the two had probably waited 30 ms for a core, but nothing recorded that.
+
+## The control of bug 643's test
+
+`test_plan_misses_a_backups_preference_control` failed a run of CI on c23de1e3. If the peer's route is announced before the iBGP route comes, it stays installed for a moment.
+The plan then ran in that moment, and rightly said that nothing would change. Forcing that order failed it three times of three, at 0b9a948f too. The test now waits until the iBGP route is installed, and asserts the same.

@@ -41,5 +41,16 @@ This is the same mesh, in turn with 0b9a948f, which has the daemon of 1700af03. 
 | heal | 4.44, 3.95, 4.72 | 5.21, 4.46, 5.00 |
 | peak memory, GiB | 47.4, 47.4, 47.2 | 47.3, 47.3, 47.3 |
 
-**A partition takes 1.8 times as long.** It is detected sooner, but its repair takes 3.1 to 3.3 s in place of 0.5 to 0.7, with about as many updates. The cause was not traced.
-[Giving way](giving-way.md) and the longer stays of bug 680 are the first suspects.
+**A partition takes 1.8 times as long.** It is detected sooner, but its repair takes 3.1 to 3.3 s in place of 0.5 to 0.7, with about as many updates.
+
+The cause is [giving way](giving-way.md). At c23de1e3 we switched it off by raising its threshold, and ran both in turn. Promises 1 to 4 held in all six runs.
+
+| each run | c23de1e3 | without giving way |
+| --- | --- | --- |
+| cold start, seconds | 24.16, 17.04, 15.80 | 17.19, 16.15, 15.78 |
+| the carrier's cut | 2.12, 1.30, 1.28 | 1.52, 1.07, 1.09 |
+| partition | 5.45, 4.74, 4.72 | 3.18, 2.86, 2.87 |
+| its harm, router-seconds | 239, 222, 226 | 95, 100, 100 |
+| heal | 4.63, 4.88, 4.49 | 5.37, 4.94, 4.81 |
+
+We kept it, since it brings the most crowded meshes much nearer to promise 2. This mesh does not need it, so beginning the pauses only once a repair has lasted some seconds might spare it. That was not tried.

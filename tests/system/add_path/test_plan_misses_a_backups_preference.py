@@ -23,6 +23,7 @@ def check(network: Network, sends_backup: bool) -> None:
     peer.announce(PREFIX)
     border.announce(PREFIX, path=[64502])
     wait_equal(lambda: len(kestrel.query("show", "offers")), 2)
+    wait_equal(kestrel.routes, {PREFIX: (64502,)})  # a beaten route may stay for a moment
     if sends_backup:
         wait_equal(lambda: other.wait_route(PREFIX).value(wire.LOCAL_PREF), wire.u32(99))
 
