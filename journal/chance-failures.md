@@ -56,3 +56,8 @@ Two tests failed while the plain and the sanitized system tests ran together, be
 
 `test_plan_misses_a_backups_preference_control` failed a run of CI on c23de1e3. If the peer's route is announced before the iBGP route comes, it stays installed for a moment.
 The plan then ran in that moment, and rightly said that nothing would change. Forcing that order failed it three times of three, at 0b9a948f too. The test now waits until the iBGP route is installed, and asserts the same.
+
+## A drain before the borders had met
+
+`test_with_full_tables_a_drain_loses_no_packet_and_a_cut_is_repaired[4]` failed a run of CI on 5baa70d5, with packets circling for 0.15 s. The logs show the drain beginning 0.3 s before the session between the first two borders came up.
+The set-up waited only for `settled`, which a border without that session can be. It now waits for the sessions too. That order was not forced, and no reader has seen this change.

@@ -42,7 +42,7 @@ It ran no test and planted no bug, so the verdicts rest on reading. The simulato
 | The disabled cases for bugs 312, 680 and 705 | They do not run, so nothing shows when their bugs are mended or get worse |
 | `test_all_meds_are_compared_while_the_session_lasts` | Its check of `plan` only requires a word to be absent, so it would pass if `plan` were reworded. Its other checks can fail |
 
-## Later changes, which no reader has seen
+## Later changes
 
 The forced reload got its case of 5 MiB, and the four scripts for bugs 746, 747, 749 and 750 were adopted. The two for 746 share one test, without their controls.
-Three cases of `test_backlog_in_short_segments.py` were marked as races, which is looser than their script.
+Three cases of `test_backlog_in_short_segments.py` were marked as races. A second reader found that looser, and the marks are gone. It found the rest, up to 5baa70d5, as strict or stricter.

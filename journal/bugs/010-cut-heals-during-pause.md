@@ -78,4 +78,4 @@ It can never help with other software or a proxy, nor on a link that slows down 
 `test_distant_neighbor_misses_the_deadline.py` and `test_queue_of_a_second_throttles_withdrawals.py` guard against another such attempt.
 
 Three cases of `test_backlog_in_short_segments.py` at 256 kbit/s passed 40 runs each, but took from 7.1 to 13.7 s of their 14, with no gap below the limit. The same backlog takes a longer transfer past it.
-So they are marked as races too, although they were not seen to fail. Their limit and workload are the finder's.
+They were marked as races for a while, which a reader rejected, since they had never failed. They may fail a run of CI.

@@ -18,7 +18,6 @@ from harness.waiting import wait_equal
 
 PREFIX = "192.0.2.0/24"
 DEADLINE = 14
-NO_SLACK = known_race("bug 10 leaves no slack at this rate")
 
 
 def seconds_with_route(network: Network, link: str, kbit: int) -> float:
@@ -58,15 +57,13 @@ def seconds_with_route(network: Network, link: str, kbit: int) -> float:
 
 
 @pytest.mark.parametrize("link, kbit", [
-    ("IPv6", 96), ("tunnel", 96), ("password", 256),
-    pytest.param("IPv6", 256, marks=NO_SLACK), pytest.param("tunnel", 256, marks=NO_SLACK),
+    ("IPv6", 96), ("IPv6", 256), ("tunnel", 96), ("tunnel", 256), ("password", 256),
     pytest.param("password", 96, marks=known_race("bug 10, after a cut in mid-transfer"))])
 def test_short_segments(network: Network, link: str, kbit: int) -> None:
     with symptom():
         assert seconds_with_route(network, link, kbit) < DEADLINE
 
 
-@pytest.mark.parametrize("kbit", [96, pytest.param(256, marks=NO_SLACK)])
+@pytest.mark.parametrize("kbit", [96, 256])
 def test_control(network: Network, kbit: int) -> None:
-    with symptom():
-        assert seconds_with_route(network, "plain", kbit) < DEADLINE
+    assert seconds_with_route(network, "plain", kbit) < DEADLINE

@@ -66,6 +66,9 @@ class FullIsp(Borders):
         self.sinks = [probe.sink(transit.host, version) for transit in self.transits]
         self.sources = [probe.source(self.customer, end.ipv4 if version == 4 else end.ipv6, version)
                         for end in (self.cables[6].near, self.cables[7].near)]
+        for border in self.borders:  # one that lacks a session can be settled too
+            wait_equal(lambda: [each["state"] for each in border.query("show", "neighbors")
+                                if each["name"].startswith("border")], ["established"] * 2)
         for index in range(2):
             self.restore(index)
 
