@@ -48,3 +48,29 @@ Two changes went with these without a failure of their own. A source owes only f
 follows a resource limit that is set after the start.
 
 With `--full-size`, 69 of the 72 seeds passed at 6ccd5251. Seed 62 was [604](bugs/604-rollback-cannot-copy-its-settings.md), and 47 and probably 45 were the harness's fault. All 72 passed at 5ff03f61, five at a time on a busy machine.
+
+## What it cost
+
+`kestrel-bench --seed 1 transfer border route-server` ran on 8 otherwise idle cores, three times with each commit in turn. A wrapper set `RLIMIT_DATA` with `prlimit`. Cells are medians and ranges.
+The two commits also differ in [their core](which-core.md), so the budget's own cost is the difference between one commit's rows.
+
+| | limit, MiB | c543695c | f3767149 |
+| --- | --- | --- | --- |
+| four full tables to 36 customers, seconds | none | 2.29 (2.15–2.71) | 2.95 (2.72–3.02) |
+| | 2,048 | 2.45 (2.27–2.83) | 2.86 (2.70–3.04) |
+| | 200 | 2.44 (2.25–2.70) | **4.46** (4.13–4.50) |
+| the best provider then fails, seconds | none | 0.59 (0.57–0.65) | 0.79 (0.74–0.94) |
+| | 2,048 | 0.62 (0.54–0.64) | 0.91 (0.90–0.99) |
+| | 200 | 0.64 (0.55–0.65) | 0.96 (0.93–1.25) |
+| that border's peak memory, MiB | none | 116 (115–117) | 139 (137–139) |
+| | 2,048 | 115 (115–116) | 133 (133–135) |
+| | 200 | 113 | 122 (121–124) |
+| a route server with 600 clients, seconds | none | 0.95 (0.91–0.95) | 1.02 (0.94–1.04) |
+| | 2,048 | 0.96 (0.92–1.04) | 1.11 (1.07–1.36) |
+| | 200 | 0.95 (0.87–1.00) | **3.19** (2.93–3.29) |
+| its peak memory, MiB | none | 55 (54–56) | 77 (75–85) |
+| | 2,048 | 54 | 71 (69–71) |
+| | 200 | 54 (54–55) | 46 |
+
+An ample limit costs up to a sixth of the time. A limit of 200 MiB makes the border's first table take 1.5 times as long, and the route server's 3.1 times, although that server uses under a quarter of it.
+We infer that the scratch share is too careful there, since the old code ran at full speed in 54 MiB. One table to one customer took 0.23 to 0.37 s in every case, in 35 MiB before and 38 MiB now.
