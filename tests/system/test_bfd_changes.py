@@ -133,8 +133,7 @@ def test_no_reload_that_stops_or_moves_bfd_ends_a_session(network: Network, make
 
     kestrel.settings["bfd_port"] = 5000
     assert planned_sessions(kestrel) == []
-    if make != "kestrel":  # which is told that BFD stops, but cannot be told of a move
-        reload()
+    reload()
     del kestrel.settings["bfd_port"]
     for kestrel.neighbors in ([neighbor, twin], [neighbor | {"bfd_port": 5000}],
                               [neighbor | {"bfd": False}]):
@@ -144,6 +143,19 @@ def test_no_reload_that_stops_or_moves_bfd_ends_a_session(network: Network, make
     kestrel.ctl("reset", other.address)
     wait_equal(lambda: kestrel.host.run("ss", "-Hlun", "sport", "3784"), "")
     assert kestrel.neighbor(other)["bfd"] is None
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["ours first", "theirs first"])
+def test_two_kestrels_agree_on_a_new_port(network: Network, order: int) -> None:
+    kestrel, other = watched_by(network, "kestrel")
+    assert isinstance(other, Kestrel)
+    kestrel.settings["bfd_port"] = other.neighbors[0]["bfd_port"] = 5000
+    for router in (kestrel, other)[::order]:
+        router.reload()
+        time.sleep(LONGER_THAN_DETECTION)
+    wait_equal(lambda: kestrel.host.run("ss", "-Hlun", "sport", "3784"), "")
+    wait_equal(lambda: kestrel.neighbor(other)["bfd"], "up")
+    kestrel.assert_never_reset(other)
 
 
 @pytest.mark.parametrize("make, transport", [*((make, 4) for make in MAKES), ("bird", 6)])

@@ -30,9 +30,13 @@ std::vector<bool> bfd_users(const std::vector<const NeighborConfig*>& neighbors)
   return users;
 }
 
-bool depends_on_bfd(const Neighbor& neighbor) {
+bool is_under_bfd(const Neighbor& neighbor) {
   const char* state = neighbor.bfd_state();
-  return state != nullptr && std::string_view{state} == "up" && neighbor.is_established() &&
+  return state != nullptr && std::string_view{state} == "up" && neighbor.is_established();
+}
+
+bool depends_on_bfd(const Neighbor& neighbor) {
+  return is_under_bfd(neighbor) &&
          !neighbor.session().established()->agreement.theirs.is_from_kestrel();
 }
 

@@ -151,12 +151,14 @@ std::map<Slot, bfd::Peer> BfdLink::wanted_peers() {
 // The peer, if the settings would stop or move a BFD session on which BGP depends.
 std::optional<bfd::Peer> BfdLink::carry_on(const Neighbor& neighbor, bool is_wanted) const {
   const auto running = running_.find(neighbor.slot());
-  if (running == running_.end() || !depends_on_bfd(neighbor)) return std::nullopt;
+  if (running == running_.end() || !is_under_bfd(neighbor)) return std::nullopt;
   const bfd::Peer& before = running->second;
   bfd::Peer peer = peer_for(neighbor);
   const auto effective = [](std::uint16_t port) { return port != 0 ? port : standard_bfd_port; };
-  if (is_wanted && peer.port == before.port &&
-      effective(peer.own_port) == effective(before.own_port))
+  const bool is_stopped = !is_wanted || peer.port != before.port;
+  // A Kestrel accepts that BFD stops, but nobody can be told that our port has moved.
+  if (is_stopped ? !depends_on_bfd(neighbor)
+                 : effective(peer.own_port) == effective(before.own_port))
     return std::nullopt;
   peer.port = before.port;
   peer.own_port = before.own_port;

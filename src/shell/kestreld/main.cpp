@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "shell/config_file/load.hpp"
+#include "shell/control/socket/socket_file.hpp"
 #include "shell/io/descriptor_limit.hpp"
 #include "shell/io/log.hpp"
 #include "shell/io/memory.hpp"
@@ -98,6 +99,9 @@ int run(int argc, char** argv) {
     return EXIT_FAILURE;
   }
   if (options->check) {
+    control::SocketFile::check_place(config->control, control::Access::full);
+    if (!config->read_only_control.empty())
+      control::SocketFile::check_place(config->read_only_control, control::Access::read_only);
     for (const std::string& warning : config->warnings)
       fmt::print(stderr, "warning: {}\n", warning);
     fmt::print("{} is valid\n", options->config.string());

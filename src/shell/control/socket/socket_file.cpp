@@ -39,19 +39,32 @@ std::error_code last_error() { return {errno, std::generic_category()}; }
   refuse(path, access, error.message() + remedy);
 }
 
+fs::path nearest_existing_parent(const fs::path& path) {
+  fs::path folder = fs::absolute(path).parent_path();
+  while (inode_of(folder) == 0 && folder.has_relative_path()) folder = folder.parent_path();
+  return folder;
+}
+
 }  // namespace
 
+void SocketFile::check_place(const fs::path& path, Access access) {
+  if (inode_of(path) != 0 && !fs::is_socket(path))
+    refuse(path, access, "it exists and is not a socket");
+  const fs::path folder = nearest_existing_parent(path);
+  if (std::error_code error; !fs::is_directory(folder, error) && !error)
+    refuse(path, access, std::make_error_code(std::errc::not_a_directory));
+}
+
 void SocketFile::check(const fs::path& path, Access access) {
+  check_place(path, access);
   if (inode_of(path) != 0) {
-    if (!fs::is_socket(path)) refuse(path, access, "it exists and is not a socket");
     if (SocketPath{path}.connect(open_socket().get()) || errno == EAGAIN) {
       refuse(path, access, "another daemon is using it");
     }
     if (errno != ECONNREFUSED) refuse(path, access, last_error());
   }
-  fs::path folder = fs::absolute(path).parent_path();
-  while (inode_of(folder) == 0 && folder.has_relative_path()) folder = folder.parent_path();
-  if (faccessat(AT_FDCWD, (folder / ".").c_str(), W_OK | X_OK, AT_EACCESS) != 0)
+  if (faccessat(AT_FDCWD, (nearest_existing_parent(path) / ".").c_str(), W_OK | X_OK, AT_EACCESS) !=
+      0)
     refuse(path, access, last_error());
 }
 

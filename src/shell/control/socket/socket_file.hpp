@@ -26,6 +26,8 @@ class SocketFile {
 
   // Throws where the constructor is bound to, and changes nothing.
   static void check(const std::filesystem::path& path, Access access);
+  // The part of that which holds for any user, and beside a running daemon.
+  static void check_place(const std::filesystem::path& path, Access access);
 
   FileDescriptor take_listener() { return std::move(listener_); }
 
