@@ -87,6 +87,8 @@ class KernelTable : public TableObserver {
 
   // Returns what `Source::costs` should be.
   std::shared_ptr<const NextHopCosts> source_up(Slot source, const SessionConfig& neighbor);
+  // In place of that, for a neighbor whose sources have outlived its graceful restart.
+  void neighbor_returned(const Address& address) { resolver_.revive(address); }
   // `link` is its session's `Link::direct_link`. Until this is called, it has none.
   void source_moved(Slot source, unsigned link);
   // Moves traffic to the backups with the next batch, ahead of all work on single routes.

@@ -24,11 +24,14 @@ bool has_another_source_at(const auto& sources, const Address& address, Slot sou
 
 std::shared_ptr<const NextHopCosts> Resolver::add_source(Slot source, const Sender& sender) {
   // A further source of one session, for its further paths, shows nothing new.
-  if (has_fallen(sender.address) && !has_another_source_at(sources_, sender.address, source)) {
-    once_routed_.erase(sender.address);
-    fallen_.erase(sender.address);
-  }
+  if (has_fallen(sender.address) && !has_another_source_at(sources_, sender.address, source))
+    revive(sender.address);
   return (sources_[source] = {sender}).costs;
+}
+
+void Resolver::revive(const Address& address) {
+  once_routed_.erase(address);
+  fallen_.erase(address);
 }
 
 bool Resolver::move_source(Slot source, unsigned link) {

@@ -37,6 +37,8 @@ class Resolver {
 
   // Returns the costs of the source's next hops, which it keeps up to date.
   std::shared_ptr<const NextHopCosts> add_source(Slot source, const Sender& sender);
+  // A session with it has just come up. The move_source() that follows puts that into effect.
+  void revive(const Address& address);
   bool move_source(Slot source, unsigned link);  // true if refresh() must follow
   void remove_source(Slot source);
   [[nodiscard]] bool has_source(Slot source) const { return sources_.contains(source); }

@@ -403,8 +403,11 @@ Source Neighbor::source_for(const Connection& connection, Instant last_heard) co
 void Neighbor::join_table(Instant last_heard) {
   Connection& connection = *session_.established();
   Source source = source_for(connection, last_heard);
-  if (parts_.rib.kernel() && !help_)
-    source.costs = parts_.rib.kernel()->source_up(slot_, config_.session);
+  if (KernelTable* kernel = parts_.rib.kernel(); kernel != nullptr && help_) {
+    kernel->neighbor_returned(config_.session.address);
+  } else if (kernel != nullptr) {
+    source.costs = kernel->source_up(slot_, config_.session);
+  }
   unclaimed_ = {};
   parts_.rib.add_neighbor(source, import_profile(slot_, connection.link, connection.agreement),
                           {export_profile(connection), &connection.output(), &history_.sent,
