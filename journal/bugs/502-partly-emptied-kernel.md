@@ -20,5 +20,8 @@ The wait remains while a neighbor on a link that kept its routes is absent too, 
 **Regression,** found by a model testing the fix. At first it applied with `install` too. A link that once gave the default route kept its tag, so its provider was not awaited, and customers lost that provider's other routes.
 The tests are `test_stale_link_tag_ends_the_wait.py` and `test_routes_that_install_has_come_to_reject_are_not_lost`.
 
-The same model found that each deleted link left its tag for good. Those now go when the next link is tagged. A link that is deleted and made again has a new index, so its neighbors are still awaited.
-That is **still open**, and no fix was tried. `test_remade_link_is_called_preserved.py` counts the tags, and is marked for the wait.
+The same model found that each deleted link left its tag for good. Those now go when the next link is tagged.
+
+**A link that is deleted and made again** has a new index, so its neighbors were still awaited. A tag's number is now a hash of the link's name. `test_remade_link_is_called_preserved.py` shows it, and counts the tags.
+A link that returns under another name is still awaited. So is each link in the first restart from 0b9a948f, whose tags go by the index, unless no link has a route left.
+Two names share a number once in a million pairs. A link that never had a gateway may then pass for a lost one.

@@ -1,5 +1,7 @@
 #include "core/fib/inheritance.hpp"
 
+#include "core/policy/fingerprint.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -10,6 +12,12 @@ RouteRequest removal_of(const Prefix& prefix, PathId way) {
 }
 
 }  // namespace
+
+LinkKey key_of_link(const std::string& name) {
+  Fingerprint hash;
+  hash.add_each(name);
+  return LinkKey{static_cast<std::uint32_t>(hash.value() % link_keys)};
+}
 
 PathId Inheritance::add_way(std::vector<Gateway> gateways) {
   for (const Gateway& gateway : gateways) listed_links_.insert(gateway.interface);

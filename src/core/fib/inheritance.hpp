@@ -2,12 +2,18 @@
 
 #include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "core/fib/nexthop_pool.hpp"
 #include "core/table/prefix_index.hpp"
 
 namespace kestrel {
+
+// Stands for a link's name, which outlasts its index if the link is deleted and made again.
+enum class LinkKey : std::uint32_t {};
+inline constexpr std::uint32_t link_keys = 999'999;
+LinkKey key_of_link(const std::string& name);
 
 // What an earlier run has left in the kernel (journal/adopting-kernel-routes.md).
 //
@@ -25,14 +31,14 @@ class Inheritance {
   void add_route(const Prefix& prefix, PathId way);
   void add_auxiliary(const Prefix& prefix, bool is_for_callers);
   void add_rule(const CallersRule& rule) { rules_.insert(rule); }
-  void set_used_links(std::set<unsigned> links) { used_links_ = std::move(links); }
+  void set_used_links(std::set<LinkKey> links) { used_links_ = std::move(links); }
   void add_object(NexthopId id) { objects_.push_back(id); }  // groups before their members
 
   [[nodiscard]] std::size_t leftovers() const { return leftovers_; }
   [[nodiscard]] bool is_leftover(const Prefix& prefix) const;
   // The earlier run had a gateway on it, and the listing has none, not even as a backup.
-  [[nodiscard]] bool has_lost(unsigned link) const {
-    return used_links_.contains(link) && !listed_links_.contains(link);
+  [[nodiscard]] bool has_lost(const NetworkView& view, unsigned link) const {
+    return used_links_.contains(key_of_link(view.name_of(link))) && !listed_links_.contains(link);
   }
   // And it has no blackhole either.
   [[nodiscard]] bool has_lost_all_links() const {
@@ -82,7 +88,7 @@ class Inheritance {
   std::vector<RouteRequest> condemned_;
   std::vector<NexthopId> objects_;
   std::vector<Group> groups_;
-  std::set<unsigned> used_links_;
+  std::set<LinkKey> used_links_;
   std::set<unsigned> listed_links_;
   bool has_blackhole_ = false;
 };

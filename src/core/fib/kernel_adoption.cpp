@@ -49,13 +49,14 @@ bool KernelTable::has_lost_routes_of(const NeighborConfig& neighbor) const {
   if (inheritance_->has_lost_all_links()) return true;
   const SessionConfig& session = neighbor.session;
   if (session.relationship == Relationship::internal) return false;
-  if (!session.interface.empty()) return inheritance_->has_lost(view_.index_of(session.interface));
+  if (!session.interface.empty())
+    return inheritance_->has_lost(view_, view_.index_of(session.interface));
   const Prefix place = neighbor.range.value_or(Prefix::host(session.address));
   auto shared = view_.addresses() | std::views::filter([&](const LinkAddress& own) {
                   return own.subnet.contains(place);
                 });
   return !shared.empty() && std::ranges::all_of(shared, [&](const LinkAddress& own) {
-    return inheritance_->has_lost(own.interface);
+    return inheritance_->has_lost(view_, own.interface);
   });
 }
 

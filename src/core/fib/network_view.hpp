@@ -205,6 +205,7 @@ class NetworkView {
   [[nodiscard]] bool has_address_of(Family family, unsigned interface) const;
   // Whether packets for its subnet can go straight onto its link.
   [[nodiscard]] bool is_connected(const LinkAddress& address) const;
+  [[nodiscard]] const std::map<unsigned, Interface>& links() const { return links_; }
   [[nodiscard]] std::string name_of(unsigned interface) const;
   [[nodiscard]] std::vector<std::string> other_names_of(unsigned interface) const;
   [[nodiscard]] unsigned index_of(const std::string& name) const;  // by any of them, or 0

@@ -20,6 +20,8 @@ bool is_in_nexthop_compat_mode() {
   return std::ifstream{"/proc/sys/net/ipv4/nexthop_compat_mode"}.get() != '0';
 }
 
+bool has_install_rules(const Config& config) { return config.fib && config.fib->install; }
+
 std::vector<Prefix> ranges_of(const Config& config) {
   std::vector<Prefix> ranges;
   for (const NeighborConfig& neighbor : config.neighbors) {
@@ -132,6 +134,12 @@ void KernelLink::configure(const Config& config, const kernel::RouteProtocols& e
     return neighbor.session.address.is_loopback();
   };
   if (ownership_ && config.restarts_gracefully) kernel::put_name_tag(config);
+  // A link without routes then says nothing to the next run, whatever rules that has.
+  if (config.restarts_gracefully && has_install_rules(config)) {
+    kernel::remove_link_tags(config.fib.value());
+    used_links_.clear();
+    untagged_links_.clear();
+  }
   const bool needs_routes = config.fib || !config.originations.empty();
   if (needs_routes ? watcher_ && watcher_->follows_routes()
                    : watcher_ || std::ranges::all_of(config.neighbors, is_on_this_host)) {
@@ -290,8 +298,9 @@ void KernelLink::write() {
                                 .is_inherited = true});
     }
     for (const NexthopRequest& request : batch.nexthops) {
-      const unsigned link = request.gateway.interface;
-      if (link != 0 && used_links_.insert(link).second) untagged_links_.push_back(link);
+      if (request.gateway.interface == 0 || has_install_rules(router_.config())) continue;
+      const LinkKey link = key_of_link(view_.name_of(request.gateway.interface));
+      if (used_links_.insert(link).second) untagged_links_.push_back(link);
     }
     tag_links(batch);
     writer_->submit(std::move(batch));
@@ -304,18 +313,20 @@ void KernelLink::tag_links(KernelBatch& batch) {
   const Config& config = router_.config();
   if (!config.restarts_gracefully || untagged_links_.empty()) return;
   // Links may come and go for ever, as those of containers do.
-  std::erase_if(used_links_, [&](unsigned link) {
-    const std::optional<NexthopId> id = kernel::link_tag_of(config.fib.value(), link);
-    const bool is_gone = view_.name_of(link).empty();
-    if (is_gone && id)
-      batch.nexthops.push_back(
-          {.action = NexthopRequest::Action::remove, .id = *id, .is_inherited = true});
-    return is_gone;
+  std::set<LinkKey> present;
+  for (const Interface& link : view_.links() | std::views::values)
+    present.insert(key_of_link(link.name));
+  std::erase_if(used_links_, [&](LinkKey link) {
+    if (present.contains(link)) return false;
+    batch.nexthops.push_back({.action = NexthopRequest::Action::remove,
+                              .id = kernel::link_tag_of(config.fib.value(), link),
+                              .is_inherited = true});
+    return true;
   });
-  for (const unsigned link : std::exchange(untagged_links_, {})) {
-    if (!used_links_.contains(link)) continue;
-    if (const std::optional<NexthopId> id = kernel::link_tag_of(config.fib.value(), link))
-      batch.nexthops.push_back({NexthopRequest::Action::set_gateway, *id});
+  for (const LinkKey link : std::exchange(untagged_links_, {})) {
+    if (!present.contains(link)) continue;
+    batch.nexthops.push_back(
+        {NexthopRequest::Action::set_gateway, kernel::link_tag_of(config.fib.value(), link)});
   }
 }
 

@@ -76,8 +76,8 @@ class KernelLink : private NeighborObserver {
   bool has_had_routes_ = false;
   bool has_blank_tag_ = false;
   Instant earlier_routes_expire_ = Clock::now() + own_restart_time;  // at our neighbors
-  std::set<unsigned> used_links_;                                    // by our gateways
-  std::vector<unsigned> untagged_links_;                             // of those
+  std::set<LinkKey> used_links_;                                     // by our gateways
+  std::vector<LinkKey> untagged_links_;                              // of those
   bool must_renew_next_hops_ = false;
   std::optional<kernel::Ownership> ownership_;
   std::future<std::unique_ptr<Inheritance>> listing_;

@@ -15,7 +15,7 @@ namespace {
 constexpr std::uint32_t first_id =
     NexthopRange::lowest_id + NexthopRange::count * NexthopRange::size;
 constexpr std::uint32_t daemon_numbers = 1'000'000;
-constexpr std::uint32_t link_numbers = 1'000'000;
+constexpr std::uint32_t first_link_number = daemon_numbers + 1;  // after the blank tag's
 
 struct NameTag {
   std::uint32_t daemon = 0;
@@ -81,29 +81,35 @@ bool has_blank_tag(const FibConfig& place) {
   return is_found;
 }
 
-std::optional<NexthopId> link_tag_of(const FibConfig& place, unsigned link) {
-  if (link == 0 || link >= link_numbers) return {};
-  return NameTag{daemon_numbers + link, NexthopRange::usual_for(place)}.id();
+NexthopId link_tag_of(const FibConfig& place, LinkKey link) {
+  return NameTag{first_link_number + std::to_underlying(link), NexthopRange::usual_for(place)}.id();
 }
 
-std::set<unsigned> tagged_links(const FibConfig& place) {
-  std::set<unsigned> links;
+std::set<LinkKey> tagged_links(const FibConfig& place) {
+  std::set<LinkKey> links;
   Netlink{}.dump(RTM_GETNEXTHOP, sizeof(nhmsg), [&](const nlmsghdr& message) {
     const NexthopMessage object = read_nexthop(message);
-    const unsigned link =
-        (std::to_underlying(object.id) - first_id) / NexthopRange::count - daemon_numbers;
-    if (object.protocol == place.protocol && link_tag_of(place, link) == object.id)
+    const LinkKey link{(std::to_underlying(object.id) - first_id) / NexthopRange::count -
+                       first_link_number};
+    if (object.protocol == place.protocol && link < LinkKey{link_keys} &&
+        link_tag_of(place, link) == object.id)
       links.insert(link);
   });
   return links;
 }
 
-void remove_name_tags(const FibConfig& place) {
+void remove_link_tags(const FibConfig& place) {
   Netlink netlink;
-  for (const unsigned link : tagged_links(place)) {
-    put_nexthop_removal(netlink, link_tag_of(place, link).value());
+  for (const LinkKey link : tagged_links(place)) {
+    put_nexthop_removal(netlink, link_tag_of(place, link));
     netlink.finish(0);
   }
+  netlink.commit();
+}
+
+void remove_name_tags(const FibConfig& place) {
+  remove_link_tags(place);
+  Netlink netlink;
   for (const NameTag& tag : list_name_tags()) {
     if (!tag.is_on(place)) continue;
     put_nexthop_removal(netlink, tag.id());

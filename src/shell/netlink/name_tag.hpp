@@ -3,7 +3,7 @@
 #include <set>
 
 #include "core/config/config.hpp"
-#include "core/fib/requests.hpp"
+#include "core/fib/inheritance.hpp"
 
 // A daemon whose routes outlive it says in the kernel that they are its own, so that its next run
 // finds them even if [fib] has been edited. The *name tag* is an unused nexthop object, whose id
@@ -20,9 +20,10 @@ NexthopId blank_tag_of(const FibConfig& place);
 void put_blank_tag(const FibConfig& place);
 bool has_blank_tag(const FibConfig& place);
 // A *link tag* says that the daemon has had a gateway on that link. Unlike the routes through that
-// gateway, it stays if the link goes down. A link with a vast index can have none.
-std::optional<NexthopId> link_tag_of(const FibConfig& place, unsigned link);
-std::set<unsigned> tagged_links(const FibConfig& place);
+// gateway, it stays if the link goes down or is deleted.
+NexthopId link_tag_of(const FibConfig& place, LinkKey link);
+std::set<LinkKey> tagged_links(const FibConfig& place);
+void remove_link_tags(const FibConfig& place);
 // Of all three kinds.
 void remove_name_tags(const FibConfig& place);
 // Where earlier runs of this daemon have left routes, other than where it now puts them.

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from harness.border import OTHER, end_table, via
 from harness.cable import Cable
 from harness.kernel import kernel_prefixes
@@ -94,7 +96,9 @@ def test_if_the_kernel_need_not_have_every_route(network: Network) -> None:
         assert seconds < 3
 
 
-def test_routes_that_install_has_come_to_reject_are_not_lost(network: Network) -> None:
+@pytest.mark.parametrize("removes_install", [False, True])
+def test_routes_that_install_has_come_to_reject_are_not_lost(network: Network,
+                                                             removes_install: bool) -> None:
     router = Kestrel(network, 64500, graceful_restart=True, originate=["203.0.113.0/24"])
     router.more_config = "[fib]\n"
     customer = Kestrel(network, 64501, graceful_restart=True)
@@ -109,6 +113,8 @@ def test_routes_that_install_has_come_to_reject_are_not_lost(network: Network) -
     router.reload()
     wait_equal(lambda: PREFIX in kernel_prefixes(router.host), False)
     router.stop()
+    if removes_install:
+        router.more_config = "[fib]\n"
     router.start()
     router.wait_established(customer)
     time.sleep(3)

@@ -6,7 +6,6 @@ import time
 from harness.border import end_table, via
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker
 from harness.waiting import wait_equal, wait_for
@@ -55,11 +54,9 @@ def check(network: Network, is_remade: bool) -> None:
     wait_equal(lambda: gateway_to(router.host, "20.0.0.1"), FAR)
     # The name tag, and one for each of the two links.
     wait_equal(lambda: router.host.run("ip", "nexthop").count("blackhole"), 3)
-    with symptom():
-        assert not is_kept
+    assert not is_kept
 
 
-@known_bug("bug 502, since a link tag goes by the index")
 def test_remade_link_is_called_preserved(network: Network) -> None:
     check(network, is_remade=True)
 

@@ -1,0 +1,14 @@
+# A graceful restart that removed `install` withdrew routes that worked
+
+**Found by.** A model trying to break the fix of [502](502-partly-emptied-kernel.md), which caused it.
+
+**How it showed.** A reload made `install` reject a provider's routes, and a restart took the rules away again. A customer lost those routes until the provider was back.
+
+**Cause.** A tagged link without routes counts as lost, unless there are `install` rules. That was asked of the new file, but it was the earlier run's rules that had left the link without routes.
+
+**Fix.** A run with `install` rules removes the link tags, and writes none. So a tag is only ever left by a run whose kernel had every route.
+
+**Test.** `test_routes_that_install_has_come_to_reject_are_not_lost` in `tests/system/restarts/test_emptied_kernel_is_called_preserved.py`.
+
+**Cost.** With `install` and `graceful_restart`, each reload lists the kernel's nexthop objects. That was not measured.
+After a reload has removed the rules, a link is tagged only when it next gets a gateway. Until then a restart waits for its neighbors, as it did with the rules.
