@@ -11,3 +11,6 @@
 **Test:** `tests/system/routes/test_pause_lifts_the_quarantine.py`.
 
 **Cost:** A neighbor without End-of-RIB stays in quarantine for as long as it sends faster than we read.
+
+**A second look:** A model testing this fix began the waiting bytes with 16 KiB of churn, and all the routes were accepted again. A read is handled in steps of that size, and the rest of it counted as read.
+It now counts as unread. The test has that case too.

@@ -152,6 +152,7 @@ ConnectionHealth TcpHost::health(ConnectionId connection) {
   const Socket& socket = *find(connection);
   ConnectionHealth health = health_of(socket.descriptor.get());
   if (!socket.put_off.empty()) health.has_unread = health.is_backed_up = true;
+  health.has_unread |= within_read_ == connection;
   if (!socket.covered) return health;
   const BackOff& back_off = socket.covered->back_off();
   const Instant now = Clock::now();
@@ -249,7 +250,9 @@ void TcpHost::hand_over(ConnectionId id, Bytes bytes) {
       return;
     }
     const Bytes step = bytes.first(std::min(bytes_in_a_step, bytes.size()));
+    if (step.size() < bytes.size()) within_read_ = id;
     bytes = bytes.subspan(router_->receive_step(id, step, now));
+    within_read_.reset();
     look_at_memory();
   }
 }

@@ -79,6 +79,7 @@ class TcpHost : public Host {
   EventLoop& loop_;
   LinkLookup& links_;
   Router* router_ = nullptr;
+  std::optional<ConnectionId> within_read_;  // more of its last read follows the present step
   StandIn stand_in_;
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<Socket>> sockets_;
   std::uint64_t last_id_ = 0;
