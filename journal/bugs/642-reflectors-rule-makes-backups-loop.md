@@ -12,6 +12,29 @@
 
 **Cost:** That path is sent again when it becomes the best route. Nothing was measured.
 
-**Still open:** The same loop needs no ADD-PATH if only one of two reflectors of a cluster has the rule. Each reflector then sends only its best route, and each router's choice is right for what it hears.
-`test_two_reflectors_of_one_cluster` is marked. No code was tried. A reflector would have to know a backup from a route in use, and no UPDATE says which it is.
-A reserved community could say so among Kestrels, but every backup would then be sent again in a failover.
+## Only one of two reflectors has the rule (mended)
+
+**How it showed:** The same loop, with or without ADD-PATH, as while a rule is being rolled out. The reflector with the rule sent the spare border the main one's route at 200. The other sent the main border the spare's backup, which beat its own route at 100.
+
+**Cause:** The spare border held its backup against the preference with which the route in use arrived. The main border never hears of that preference.
+
+**Fix:** A reflected route's preference counts for no more than its border gives it without any reflector: the default, which is 300 for a customer's route and at least 100 for any other, or what we give our own route if that is less. A backup that would win at that preference goes out one below it.
+
+That is an assumption about another router's rules, since no UPDATE says what the preference was before a reflector changed it. It can only lower a backup, which brings the AS closer to one that sends none.
+
+**Test:** `test_two_reflectors_of_one_cluster`, which was marked, and `tests/system/add_path/test_backups_behind_reflectors.py`.
+
+Thirty random networks had three borders, two reflectors, six eBGP neighbors and 120 prefixes. Twelve of them had lasting loops before the fix, for up to 83 prefixes, and none after it.
+A provider heard the same with and without the fix when the main border was drained, stopped or killed, and when its customer closed or sent the tag. An upgrade of the spare border from 0b9a948f ended a loop without a reset.
+
+**Cost:** Behind a reflector, more backups are lowered: those that lose by their preference alone, and all peers' routes that back up a route which is no customer's. Each is sent again when it becomes the best route.
+In a failover, a provider's route may therefore stand in for a peer's during one round trip. A customer's backup of a customer's route stays ahead of peers' routes. The time was not measured.
+
+| considered on paper | why not |
+| --- | --- |
+| send every backup of a reflected route with the lowest preference | a peer's route would then beat a customer's backup, so providers would get a withdrawal in each failover |
+| lower the backup for a reflector that offers us nothing | the backup then depends on a choice that depends on the backup, and an export rule at the reflector makes that oscillate |
+| mark backups with a community | every backup is sent again in a failover, and older Kestrels would pass the mark to other ASes |
+
+**Still open:** If the main border's own rule ranks its route below both the default and the spare's, while one reflector's rule ranks it first, the loop remains. Those are rules that make two borders each prefer the other's routes, of which the manual warns.
+`test_a_rule_that_contradicts_the_borders` is marked. The spare border gets the same UPDATE as if the main border had set the higher preference itself, so only the first row above would end it.

@@ -23,6 +23,14 @@ std::optional<std::uint32_t> behind_its_like(const DuePath& path,
   return loses ? std::nullopt : best.local_pref;
 }
 
+// A reflector's rule may have raised a route's preference, and its border does not hear of that.
+// Unless a rule of its own says otherwise, that border gives it what we give ours, or the default.
+std::uint32_t least_at_its_border(Assessment reflected, Assessment ours) {
+  const std::uint32_t usual =
+      default_preference(reflected.reach == Reach::everyone ? customer : provider);
+  return std::clamp<std::uint32_t>(ours.preference, 1, usual);  // nothing can go below 0
+}
+
 }  // namespace
 
 std::optional<std::uint32_t> SpareRank::ceiling_of(const DuePath& path,
@@ -58,13 +66,18 @@ std::optional<std::uint32_t> SpareRank::behind_exit_in_use(const DuePath& path,
   const auto preference_of = [](const Attributes& route) {
     return route.local_pref.value_or(default_preference(internal));
   };
+  const Assessment ours = table_.offers[path.offer].assessment();
+  if (in_use.originator && !is_internal(path.offer)) {
+    in_use.local_pref = std::min(preference_of(in_use),
+                                 least_at_its_border(table_.offers[installed_].assessment(), ours));
+  }
   const auto order = [&](const Attributes& route) {
     return std::tuple{~preference_of(route), route.path.size(), route.origin,
                       compares_meds ? route.med.value_or(0) : 0};
   };
   // In a tie, that border keeps its own route (RFC 4271 §9.1.2.2 d).
   if (order(spare) >= order(in_use)) return std::nullopt;
-  return std::min(preference_of(in_use), table_.offers[path.offer].assessment().preference);
+  return std::min(preference_of(in_use), ours.preference);
 }
 
 }  // namespace kestrel

@@ -12,7 +12,6 @@ import pytest
 from harness.border import INSIDE, PREFIX, end_table
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker
 
@@ -47,8 +46,7 @@ def test_packets_leave_the_as(network: Network, has_rule: bool, has_add_path: bo
 
 
 @pytest.mark.parametrize("with_rule", [
-    pytest.param(1, id="trigger", marks=known_bug("bug 642, if only one reflector has the rule")),
-    pytest.param(2, id="control_with_the_rule_at_both")])
+    pytest.param(1, id="trigger"), pytest.param(2, id="control_with_the_rule_at_both")])
 def test_two_reflectors_of_one_cluster(network: Network, with_rule: int) -> None:
     """No ADD-PATH is needed while only one of them has the rule, as when it is being rolled out."""
     reflectors = [Kestrel(network, 64500, cluster_id="10.9.9.9") for _ in range(2)]
@@ -74,5 +72,4 @@ def test_two_reflectors_of_one_cluster(network: Network, with_rule: int) -> None
     time.sleep(61)
     gateways = [gateway_to(border.host, INSIDE) for border in (main, spare)]
     assert None not in gateways
-    with symptom():
-        assert gateways != [spare.address, main.address], "each border forwards to the other"
+    assert gateways != [spare.address, main.address], "each border forwards to the other"
