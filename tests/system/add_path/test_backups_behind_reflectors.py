@@ -115,3 +115,28 @@ def test_a_backup_with_preference_zero_is_still_sent(network: Network) -> None:
     for reflector in cluster.reflectors:
         reflector.wait_settled()
         assert reflector.neighbor(cluster.spare)["accepted"] == 1
+
+
+@pytest.mark.parametrize("has_rule_above", [True, False], ids=["above", "below"])
+def test_a_rule_in_a_hierarchy_of_reflectors(network: Network, has_rule_above: bool) -> None:
+    """The main border is a client of the lower reflector, and the spare of the upper one."""
+    upper, lower, main, spare = routers = [Kestrel(network) for _ in range(4)]
+    for reflector, client in (upper, lower), (upper, spare), (lower, main):
+        reflector.add_neighbor(client, None, reflector_client=True, add_path="both")
+        client.add_neighbor(reflector, None, add_path="both", send_backup=client is not lower)
+    lower.neighbors[0]["reflector_client"] = True
+    main.more_config = spare.more_config = "[fib]\n"
+    ruler, keys = (upper, upper.neighbors[0]) if has_rule_above else (lower, lower.neighbors[1])
+    ruler.more_config, keys["import"] = preference(200), "rule"
+    first, second = (Speaker(network, asn).attach(border, "provider")
+                     for asn, border in ((64501, main), (64502, spare)))
+    for router in routers:
+        router.start()
+    for link, border in (first, main), (second, spare):
+        link.connect(border)
+        end_table(link)
+    second.announce(PREFIX, path=(64502, 64511))
+    wait_equal(main.routes, {PREFIX: (64502, 64511)})
+    first.announce(PREFIX, path=(64501, 64510, 64511))
+    wait_equal(lambda: [gateway_to(border.host, INSIDE) for border in (main, spare)],
+               [first.address, main.address])
