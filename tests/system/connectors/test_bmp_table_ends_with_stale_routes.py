@@ -39,11 +39,12 @@ def routes_at_end_of_rib(network: Network, helps: bool) -> int:
     with kestrel.host.entered():
         listener = network.enter_context(socket.create_server(("127.0.0.1", 1790)))
     neighbor = GracefulSpeaker(network, 64501, kestrel, "provider")
+    table = tables.announcements(neighbor, range(200_000), per_set=2)  # a pause would end it
     start_with(kestrel, neighbor)
     collector = network.enter_context(listener.accept()[0])
     collector.settimeout(PATIENCE)
     stream = network.enter_context(collector.makefile("rb"))
-    neighbor.send(tables.announcements(neighbor, range(200_000), per_set=2))
+    neighbor.send(table)
     end_table(neighbor)
     wait_equal(lambda: kestrel.neighbor(neighbor)["received"], 200_000)
     assert list(sizes_of_next_table(stream))[-1] == 200_000

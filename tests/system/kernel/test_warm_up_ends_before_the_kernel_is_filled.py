@@ -9,6 +9,7 @@ from harness.kernel import kernel_prefixes
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker, start_with
+from harness.waiting import PATIENCE
 
 ROUTES = 3000
 END_OF_RIB = b"\xff" * 16 + b"\x00\x17\x02" + bytes(4)
@@ -29,7 +30,8 @@ def test_a_table_that_arrives_in_one_turn(network: Network) -> None:
     kestrel.process.send_signal(signal.SIGSTOP)
     provider.send(table + END_OF_RIB)
     slices = 0
-    while READY not in kestrel.log():
+    deadline = time.monotonic() + PATIENCE
+    while not (is_ready := READY in kestrel.log()) and time.monotonic() < deadline:
         slices += 1
         kestrel.process.send_signal(signal.SIGCONT)
         time.sleep(0.0001 if slices < 30 else 0.005)
@@ -38,4 +40,5 @@ def test_a_table_that_arrives_in_one_turn(network: Network) -> None:
     installed = len(kernel_prefixes(kestrel.host))
     kestrel.process.send_signal(signal.SIGCONT)
 
+    assert is_ready
     assert installed == ROUTES
