@@ -108,7 +108,7 @@ adopting-kernel-routes.md and helping-a-restart.md have those of graceful restar
 | The new program gets half of what is left | The old one needs the other half to take over again |
 | The kernel's writer is awaited only while two loads would still fit | Another program can hold Linux's routing lock for any time |
 | 2 µs for each kernel route, in the estimate of the pause | A rehearsal leaves the kernel out |
-| No upgrade for 5 s after a session's loss, while the table is unsettled, unless promise 2 still leaves 5 s for a pause | After the hold timer has expired, it has no time left for one |
+| No upgrade for 5 s after a session's loss or the end of its stale routes, while the table is unsettled, unless promise 2 still leaves 5 s for a pause | After the hold timer has expired, it has no time left for one |
 | A KEEPALIVE every second of the pause | It suits any hold time |
 | The `?` of an optional record | A downgrade must know what it may drop |
 | A stray kernel route is ignored in an upgrade, but makes a restart an ordinary one | Only at a restart can it mean that `metric` was edited |

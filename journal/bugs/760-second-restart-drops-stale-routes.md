@@ -8,7 +8,7 @@
 
 **Fix:** With the N bit, such routes stay until the deadline that they already had. `StaleRoutes` has a second bit for these *older* routes, so a route that the short session did announce gets its full time.
 One deadline for all was dropped on paper: the later one breaks promise 2 and lets a flapping neighbor keep a dead route for good, and the earlier one could end the help for fresh routes at once.
-After a third loss, all older routes share the earliest deadline.
+After a third loss, all older routes shared the earliest deadline, which became [bug 747](747-third-loss-cuts-a-deadline-short.md).
 
 Stale routes do not count towards `max_prefixes`, so each short session could have added a limit's worth. The older routes therefore go at once if all routes together exceed a limit.
 

@@ -10,7 +10,7 @@
 
 That alone left the flapping neighbor's case failing. A session's loss was an obstacle for 5 s while the table was unsettled, and under churn it always is. The reason is promise 2, which has no time left after the hold timer has expired.
 But a neighbor that closed its connection was heard a moment ago. Its loss now only bounds the pause, as each established session does, once the kernel has caught up and if at least 5 s are left.
-Only a neighbor's latest loss is known, so one that follows an expired hold timer within 5 s hides that earlier deadline.
+Only a neighbor's latest loss was known, which became [bug 790](790-upgrade-forgets-a-lost-session.md).
 
 **Test:** `test_recurring_work_starves_an_upgrade.py` and `test_rpki_file_blocks_an_upgrade.py` in `tests/system/restarts`.
 

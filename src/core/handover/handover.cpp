@@ -7,22 +7,17 @@
 namespace kestrel::handover {
 namespace {
 
-// Promise 2 allows this much after the hold time.
-constexpr Duration time_to_repair = Seconds{5};
+constexpr Duration time_to_repair = RecentLosses::time_to_repair;
 // A neighbor that takes longer is stuck, and must not keep us from an upgrade.
 constexpr Duration longest_handshake = Seconds{10};
 
-// If others may have yet to hear that its session was lost: by when routing must go on for that.
-// It is the present if we cannot tell, or if the kernel may still use those routes.
-Instant resumption_after_loss(const Router& router, const Neighbor& neighbor) {
-  const std::optional<Instant> lost = neighbor.history().last_down;
-  if (!lost || router.time() >= *lost + time_to_repair || router.is_table_settled()) return never;
-  const auto& sources = router.rib().table().sources;
-  if (neighbor.is_established() || neighbor.slot() >= sources.size() ||
-      (router.kernel() != nullptr && !router.kernel()->has_caught_up()))
-    return router.time();
-  const Source& source = sources[neighbor.slot()];
-  return source.last_heard + source.grace - time_to_repair / 2;
+// If others may have yet to hear that a session was lost: by when routing must go on for that. It
+// is the present if the kernel may still use those routes.
+Instant resumption_after_losses(const Router& router) {
+  const Instant deadline = router.losses().earliest_deadline(router.time());
+  if (deadline == never || router.is_table_settled()) return never;
+  if (router.kernel() != nullptr && !router.kernel()->has_caught_up()) return router.time();
+  return deadline - time_to_repair / 2;
 }
 
 std::optional<std::string_view> obstacle_at(const Router& router, const Neighbor& neighbor) {
@@ -32,8 +27,6 @@ std::optional<std::string_view> obstacle_at(const Router& router, const Neighbor
   if (neighbor.is_restarting()) return "is restarting";
   if (neighbor.is_suspect()) return "has a suspect link";
   if (neighbor.is_within_a_message()) return "has sent a long message that is being read";
-  if (resumption_after_loss(router, neighbor) < router.time() + time_to_repair)
-    return "has just lost its session";
   return std::nullopt;
 }
 
@@ -82,6 +75,8 @@ std::optional<std::string> obstacle(const Router& router) {
     if (const auto what = obstacle_at(router, *neighbor))
       return fmt::format("neighbor {} {}", neighbor->config().name, *what);
   }
+  if (resumption_after_losses(router) < router.time() + time_to_repair)
+    return "a lost session's routes are being withdrawn";
   if (router.is_recovering()) return "a graceful restart is under way";
   if (router.rib().is_busy()) return "the table is being revised";
   if (router.output().has_resends()) return "a neighbor is about to be sent the table";
@@ -95,8 +90,8 @@ bool is_calm(const Router& router) {
 
 Instant latest_resumption(const Router& router) {
   Instant latest = router.time() + std::chrono::minutes{1};  // promise 3
+  latest = std::min(latest, resumption_after_losses(router));
   for (const auto& neighbor : router.neighbors()) {
-    latest = std::min(latest, resumption_after_loss(router, *neighbor));
     const Connection* connection = neighbor->session().established();
     if (connection == nullptr) continue;
     const Duration hold_time = connection->agreement.hold_time;
@@ -117,6 +112,7 @@ void save(Router& router, Saver& state) {
   save_path_lists(router, state);
   save_sent_routes(router, state);
   router.rib().housekeeper().carry(state);
+  router.losses().carry(state);
   state("changes?", router.change_count());
 }
 
@@ -135,6 +131,7 @@ std::vector<std::string> load(Router& router, Loader& state, Instant now,
   load_path_lists(loading);
   std::vector<std::string> differing = load_sent_routes(loading);
   router.rib().housekeeper().carry(state);
+  router.losses().carry(state);
   std::uint64_t changes = router.change_count();
   state("changes?", changes);
   router.rib().installer().feed().set_change_count(changes);

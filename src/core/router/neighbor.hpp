@@ -12,6 +12,7 @@
 #include "core/router/penalty.hpp"
 #include "core/router/profiles.hpp"
 #include "core/router/quarantine.hpp"
+#include "core/router/recent_losses.hpp"
 #include "core/router/restart_help.hpp"
 #include "core/router/rib.hpp"
 #include "core/router/roll_call.hpp"
@@ -82,6 +83,7 @@ struct RouterParts {
   bool is_departing = false;
   bool owes_synced = false;  // to some neighbor
   RollCall roll_call{host};
+  RecentLosses losses;
   std::weak_ptr<const RoaTable> latest_awaited_roas;
   // After a graceful restart of ours: until when neighbors may have our routes from before.
   Instant remembered_until = Instant::min();
@@ -280,6 +282,7 @@ class Neighbor : private SessionListener {
   [[nodiscard]] bool is_bfd_up() const { return std::string_view{bfd_state_} == "up"; }
   void disable_if_told_to(Instant now);
   void review_quarantine(Instant now);
+  void note_loss();
   void begin_help(bool was_cut, Instant now);
   [[nodiscard]] std::size_t stale_of(Family family) const;
   // Towards its limits.

@@ -32,25 +32,32 @@ std::size_t Neighbor::stale_of(Family family) const {
   return count;
 }
 
+void Neighbor::note_loss() {
+  const Source& source = parts_.rib.table().sources[slot_];
+  parts_.losses.note(parts_.rib.exporter().waits().now(), source.last_heard + source.grace);
+}
+
 // Routes that a cut has taken out of use must not come back as stale ones.
 void Neighbor::begin_help(bool was_cut, Instant now) {
+  note_loss();
   const Connection& ended = *session_.established();
   const std::unique_ptr<RestartHelp> earlier = std::move(help_);
   if (was_cut || received() == 0 || !ended.agreement.theirs.restarts_gracefully()) return;
   auto help =
       RestartHelp::after(ended, config_.session.graceful_restart, ended.last_heard(now), now);
   if (!help) return;
+  Instant older_until = never;
   if (earlier && stale() > 0) {
     // RFC 8538 §4.1 keeps what RFC 4724 §4.2 would delete. But stale routes escape the prefix
     // limits, so those of many sessions must not add up.
     const bool keeps_older =
         ended.agreement.restarts_on_notification() && !tightest_limit(config_).is_exceeded();
-    help->older_until = keeps_older ? std::min(earlier->until, earlier->older_until) : now;
+    older_until = keeps_older ? earlier->until : now;
     if (keeps_older) help->last_heard = earlier->last_heard;
   }
   help_ = std::make_unique<RestartHelp>(std::move(*help));
   ++history_.graceful_restarts;
-  for (const Slot slot : slots_) parts_.rib.stale_routes().mark(slot);
+  for (const Slot slot : slots_) parts_.rib.stale_routes().mark(slot, older_until);
   report_state();
   note_heard(now);
   expire_stale_routes(help_->families);
@@ -91,18 +98,18 @@ void Neighbor::open_accepted(const Open& theirs) {
 Instant Neighbor::review_help(Instant now) {
   if (now >= help_->until && stale() > 0)
     given_up(is_established() ? "its End-of-RIB is overdue" : "it has not returned in time");
-  if (help_ && now >= help_->older_until) {
-    help_->older_until = never;
-    for (const Slot slot : slots_) parts_.rib.stale_routes().expire_older(slot);
-  }
+  Instant older_until = never;
+  for (const Slot slot : slots_)
+    older_until = std::min(older_until, parts_.rib.stale_routes().expire_older(slot, now));
   // A handshake wakes the timers, however it ends.
   if (help_ && stale() == 0 && session_.state(never) != SessionState::open_confirm) end_help();
   if (!help_ || stale() == 0) return never;
   return parts_.rib.stale_routes().has_expired() ? now + Milliseconds{1}
-                                                 : std::min(help_->until, help_->older_until);
+                                                 : std::min(help_->until, older_until);
 }
 
 void Neighbor::end_help() {
+  if (help_->is_wary()) note_loss();  // the withdrawals of its stale routes have only just begun
   help_.reset();
   if (!is_established()) {
     drop_offers();

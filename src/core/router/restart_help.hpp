@@ -24,7 +24,6 @@ struct RestartHelp {
   Instant last_heard;        // before the restart
   Instant deadline = never;  // if promise 2 holds
   Instant until;
-  Instant older_until = never;  // for routes that an earlier restart had left stale
 };
 
 }  // namespace kestrel

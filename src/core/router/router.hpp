@@ -97,6 +97,8 @@ class Router {
   // For handovers, tests and checkers.
   [[nodiscard]] Rib& rib() { return parts_.rib; }
   [[nodiscard]] const Rib& rib() const { return parts_.rib; }
+  [[nodiscard]] RecentLosses& losses() { return parts_.losses; }
+  [[nodiscard]] const RecentLosses& losses() const { return parts_.losses; }
   // In the order of the configuration. A reload may destroy any of them, and one from a range may
   // go whenever it is down.
   [[nodiscard]] const Roster::Neighbors& neighbors() const { return roster_.all(); }

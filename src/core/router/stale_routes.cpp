@@ -2,16 +2,33 @@
 
 namespace kestrel {
 
-void StaleRoutes::mark(Slot source) {
+void StaleRoutes::mark(Slot source, Instant older_until) {
   if (!std::exchange(follows_table_, true)) {
     table_.rows.add_follower(*this);
     installer_.call_before_news(std::bind_front(&StaleRoutes::unmark, this));
   }
   Marks& marks = sources_[source];
-  marks.older = marks.stale;
+  if (older_until != never) make_older(source, marks, older_until);
   table_.rows.add_all_to(marks.stale);
   for (const Family family : all_families)
     marks.prefixes[family] = table_.sources[source].received_of[family];
+}
+
+// Deadlines less than a second apart share an index, so that no flapping can use many.
+void StaleRoutes::make_older(Slot source, Marks& marks, Instant until) const {
+  std::vector<Instant>& deadlines = marks.deadlines;
+  for (Instant& deadline : deadlines) {
+    if (deadline != never) deadline = std::min(deadline, until);
+  }
+  auto found = std::ranges::find_if(
+      deadlines, [=](Instant other) { return other <= until && other + Seconds{1} > until; });
+  if (found == deadlines.end()) found = std::ranges::find(deadlines, never);
+  if (found == deadlines.end()) found = deadlines.insert(found, never);
+  marks.stale.for_each([&](RowId row) {
+    if (marks.older.of(row) != 0 || table_.offer_of(source, row) == OfferId::none) return;
+    marks.older.set(row, static_cast<unsigned>(found - deadlines.begin()) + 1);
+    *found = std::min(*found, until);
+  });
 }
 
 void StaleRoutes::expire(Slot source, Family family) {
@@ -26,13 +43,20 @@ void StaleRoutes::expire(Slot source, Family family) {
   });
 }
 
-void StaleRoutes::expire_older(Slot source) {
+Instant StaleRoutes::expire_older(Slot source, Instant now) {
   const auto found = sources_.find(source);
-  if (found == sources_.end()) return;
+  if (found == sources_.end() || found->second.deadlines.empty()) return never;
   Marks& marks = found->second;
-  std::exchange(marks.older, {}).for_each([&](RowId row) {
-    if (table_.offer_of(source, row) != OfferId::none) marks.expired.add(row);
-  });
+  if (std::ranges::min(marks.deadlines) <= now) {
+    marks.stale.for_each([&](RowId row) {
+      const unsigned number = marks.older.of(row);
+      if (number == 0 || marks.deadlines[number - 1] > now) return;
+      marks.older.set(row, 0);
+      if (table_.offer_of(source, row) != OfferId::none) marks.expired.add(row);
+    });
+    std::ranges::replace_if(marks.deadlines, [=](Instant one) { return one <= now; }, never);
+  }
+  return std::ranges::min(marks.deadlines);
 }
 
 bool StaleRoutes::has_expired() const {
@@ -71,7 +95,7 @@ void StaleRoutes::unmark(Slot source, std::span<const Edit> edits) {
   const auto wants = [&](RowId row) { return marks.stale.has(row); };
   const auto change = [&](RowId row) {
     marks.stale.remove(row);
-    marks.older.remove(row);
+    marks.older.set(row, 0);
     marks.expired.remove(row);
     if (const OfferId offer = table_.offer_of(source, row); offer != OfferId::none)
       marks.prefixes[family_of(offer)] -= table_.rows.size_of(row);
@@ -87,7 +111,7 @@ void StaleRoutes::unmark(Slot source, std::span<const Edit> edits) {
 void StaleRoutes::split(RowId from, RowId to) {
   for (auto& [source, marks] : sources_) {
     marks.stale.copy(from, to);
-    marks.older.copy(from, to);
+    marks.older.set(to, marks.older.of(from));
     marks.expired.copy(from, to);
   }
 }
@@ -95,7 +119,9 @@ void StaleRoutes::split(RowId from, RowId to) {
 bool StaleRoutes::may_merge(RowId row, RowId into) const {
   return std::ranges::all_of(sources_, [&](const auto& one) {
     const auto agree = [=](const RowSet& set) { return set.has(row) == set.has(into); };
-    return (agree(one.second.stale) && agree(one.second.older) && agree(one.second.expired)) ||
+    const Marks& marks = one.second;
+    return (agree(marks.stale) && agree(marks.expired) &&
+            marks.older.of(row) == marks.older.of(into)) ||
            table_.offer_of(one.first, row) == OfferId::none;
   });
 }
@@ -103,7 +129,7 @@ bool StaleRoutes::may_merge(RowId row, RowId into) const {
 void StaleRoutes::merged(RowId row, RowId /*into*/) {
   for (auto& [source, marks] : sources_) {
     marks.stale.remove(row);
-    marks.older.remove(row);
+    marks.older.set(row, 0);
     marks.expired.remove(row);
   }
 }

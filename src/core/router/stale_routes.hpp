@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/decision/installer.hpp"
+#include "core/table/row_numbers.hpp"
 
 namespace kestrel {
 
@@ -14,11 +15,13 @@ class StaleRoutes : private RowFollower {
  public:
   StaleRoutes(Table& table, Installer& installer) : table_{table}, installer_{installer} {}
 
-  // All that the source offers now. What was stale already becomes *older*.
-  void mark(Slot source);
+  // All that the source offers now. What was stale already becomes *older*, and stays until
+  // `older_until`, or until the earlier deadline that it had.
+  void mark(Slot source, Instant older_until);
   // remove_expired() will take them, unless they are announced again first.
   void expire(Slot source, Family family);
-  void expire_older(Slot source);
+  // Those whose deadlines have come. Returns the next deadline.
+  Instant expire_older(Slot source, Instant now);
   void forget(Slot source) { sources_.erase(source); }
 
   [[nodiscard]] bool empty() const { return sources_.empty(); }
@@ -33,11 +36,13 @@ class StaleRoutes : private RowFollower {
   // A bit means nothing in a row without an offer of the source.
   struct Marks {
     RowSet stale;
-    RowSet older;
+    RowNumbers older;                // one more than the index of the row's deadline, or 0
+    std::vector<Instant> deadlines;  // `never` where the index is free
     RowSet expired;
     PerFamily<std::size_t> prefixes;
   };
 
+  void make_older(Slot source, Marks& marks, Instant until) const;
   void unmark(Slot source, std::span<const Edit> edits);
 
   void split(RowId from, RowId to) override;

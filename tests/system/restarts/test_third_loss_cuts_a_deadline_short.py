@@ -2,47 +2,36 @@
 
 import time
 
-import pytest
-
 from harness.graceful import RESTARTED, GracefulSpeaker
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
-from harness.waiting import wait_equal
+from harness.waiting import moment_when, wait_equal
 
-FRESH, OLD = "192.0.2.0/24", "198.51.100.0/24"
+PREFIXES = [f"192.0.{n}.0/24" for n in range(5)]
 RESTART = RESTARTED._replace(notifications=True, time=20)
 
 
-@pytest.mark.parametrize("has_third_loss", [
-    pytest.param(True, id="trigger", marks=known_bug("bug 747")),
-    pytest.param(False, id="control")])
-def test_a_fresh_route_keeps_its_deadline(network: Network, has_third_loss: bool) -> None:
+def test_each_sessions_route_keeps_its_deadline(network: Network) -> None:
     kestrel = Kestrel(network)
     customer = GracefulSpeaker(network, 64501, kestrel, "customer", graceful_restart=True)
     customer.restart = RESTART
     provider = Speaker(network, 64502).attach(kestrel, "provider")
     start_with(kestrel, customer, provider)
-    customer.send_table(FRESH, OLD)
-    provider.wait_route(OLD)
+    customer.send_table(*PREFIXES)
+    wait_equal(lambda: len(provider.routes()), len(PREFIXES))
 
-    def lose_session(count: int) -> None:
+    losses = []
+    for count, prefix in enumerate(PREFIXES):
+        if count > 0:
+            customer.come_back(kestrel, RESTART)
+            time.sleep(3)
+            customer.announce(prefix)
+            wait_equal(lambda: kestrel.neighbor(customer)["stale"], len(PREFIXES) - 1)
+        losses.append(time.monotonic())
         customer.disconnect()
-        wait_equal(lambda: kestrel.neighbor(customer)["graceful_restarts"], count)
+        wait_equal(lambda: kestrel.neighbor(customer)["graceful_restarts"], count + 1)
 
-    lose_session(1)
-    customer.come_back(kestrel, RESTART)
-    time.sleep(16)
-    customer.announce(FRESH)
-    wait_equal(lambda: kestrel.neighbor(customer)["stale"], 1)
-    lose_session(2)
-    lost = time.monotonic()
-    if has_third_loss:
-        customer.come_back(kestrel, RESTART)
-        kestrel.wait_established(customer)
-        lose_session(3)
-
-    provider.wait_withdrawn(FRESH)
-    with symptom():
-        assert time.monotonic() - lost > 19
+    for prefix, lost in zip(PREFIXES, losses):
+        withdrawn = moment_when(lambda: prefix not in provider.routes(), "the withdrawal")
+        assert RESTART.time <= withdrawn - lost < RESTART.time + 5
