@@ -8,6 +8,20 @@ namespace {
 
 constexpr std::size_t bytes_in_a_record = 256 << 10;
 
+// Neighbors whose route has a deadline of its own. The fields are like those of an audience.
+struct SavedCohort {
+  NeighborSet members;
+  Waits::Second deadline = 0;
+  std::optional<NeighborNumber> working_source{};
+
+  void carry(auto& archive) {
+    archive("members", members);
+    archive("deadline", deadline);
+    archive("working source", working_source);
+  }
+  auto operator<=>(const SavedCohort&) const = default;
+};
+
 // Where the neighbors stand on some prefixes.
 struct Audience {
   NeighborSet holding;
@@ -17,6 +31,7 @@ struct Audience {
   Waits::Second clients_deadline = 0;
   // The source of the route that they hold, if it still works. The deadline then moves on.
   std::optional<NeighborNumber> working_source{};
+  std::vector<SavedCohort> cohorts{};
 
   void carry(auto& archive) {
     archive("holding", holding);
@@ -24,6 +39,7 @@ struct Audience {
     archive("deadline?", deadline);
     archive("clients' deadline?", clients_deadline);
     archive("working source?", working_source);
+    archive("cohort?", cohorts);
   }
   auto operator<=>(const Audience&) const = default;
 };
@@ -40,9 +56,33 @@ struct SavedRecipient {
   }
 };
 
+std::optional<NeighborNumber> source_of(const Rib& rib, OfferId route) {
+  if (route == OfferId::none) return std::nullopt;
+  return rib.table().offers.source_of(route);
+}
+
+void find_cohorts(const Rib& rib, RowId row, Audience& audience) {
+  const Waits& waits = rib.exporter().waits();
+  std::vector<Cohort> cohorts = waits.cohorts_of(row);
+  if (may_be_beaten(rib, row)) {
+    const OfferId route = rib.table().rows[row].installed;
+    for (const auto& outbox : rib.exporter().outboxes()) {
+      if (const SlotMask members = outbox->holdings()[row].up_to_date(); members != 0)
+        cohorts.push_back(
+            {members, {waits.deadline_for(route), route}, outbox->recipients().bank()});
+    }
+  }
+  for (const auto [members, deadline, bank] : cohorts) {
+    audience.cohorts.push_back(
+        {NeighborSet(bank + 1), deadline.second, source_of(rib, deadline.held)});
+    audience.cohorts.back().members[bank] = members;
+  }
+}
+
 void find_deadlines(const Rib& rib, RowId row, Audience& audience) {
   audience.deadline = audience.clients_deadline = 0;
   audience.working_source.reset();
+  audience.cohorts.clear();
   if (std::ranges::none_of(audience.owed, std::identity{})) return;
   const Waits& waits = rib.exporter().waits();
   bool holds_earlier_routes = false;
@@ -58,8 +98,8 @@ void find_deadlines(const Rib& rib, RowId row, Audience& audience) {
                                        ? Waits::Deadline{waits.deadline_for(route), route}
                                        : waits.deadline_of(row);
   audience.deadline = deadline.second;
-  if (deadline.held != OfferId::none)
-    audience.working_source = rib.table().offers.source_of(deadline.held);
+  audience.working_source = source_of(rib, deadline.held);
+  if (holds_earlier_routes && rib.kernel() != nullptr) find_cohorts(rib, row, audience);
 }
 
 // Narrows the prefixes to those that have the lowest's.
@@ -222,14 +262,27 @@ class HoldingsLoader {
     }
   }
 
+  [[nodiscard]] Deadline deadline_in(RowId row, const auto& saved) const {
+    if (!saved.working_source) return {saved.deadline};
+    return {saved.deadline, table_.offer_of(loading_.slot_of(*saved.working_source), row)};
+  }
+
+  [[nodiscard]] std::vector<Cohort> cohorts_in(RowId row, const Audience& saved) const {
+    std::vector<Cohort> cohorts;
+    for (const SavedCohort& cohort : saved.cohorts) {
+      for (Bank bank = 0; const SlotMask members : loading_.slots_of(cohort.members)) {
+        if (members != 0) cohorts.push_back({members, deadline_in(row, cohort), bank});
+        ++bank;
+      }
+    }
+    return cohorts;
+  }
+
   // Any that the loading itself has begun are void.
   void set_deadlines(const Share& share) const {
     const Audience& saved = share.audience;
     for_each_row_of(share, [&](PrefixGroup /*ids*/, RowId row) {
-      const OfferId held = saved.working_source
-                               ? table_.offer_of(loading_.slot_of(*saved.working_source), row)
-                               : OfferId::none;
-      rib_.exporter().waits().take_over(row, {saved.deadline, held});
+      rib_.exporter().waits().take_over(row, deadline_in(row, saved), cohorts_in(row, saved));
       if (saved.clients_deadline == 0) return;
       for (const auto& outbox : rib_.exporter().outboxes()) {
         if (ClientOutbox* clients = outbox->clients())

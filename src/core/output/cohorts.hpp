@@ -34,6 +34,9 @@ class Cohorts {
     return by_row_.size() < budget.share(Scratch::cohorts) / bytes_for_a_row;
   }
   std::span<Cohort> of(RowId row) { return has(row) ? by_row_.at(row) : std::span<Cohort>{}; }
+  [[nodiscard]] std::span<const Cohort> of(RowId row) const {
+    return has(row) ? by_row_.at(row) : std::span<const Cohort>{};
+  }
   std::vector<Cohort>& edit(RowId row) {
     rows_.add(row);
     return by_row_[row];

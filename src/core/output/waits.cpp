@@ -182,10 +182,25 @@ SlotMask Waits::with_time_left(RowId row, Bank bank) {
   return found;
 }
 
-Waits::Deadline Waits::deadline_of(RowId row) const {
-  const Deadline deadline = deadlines_[row];
+Waits::Deadline Waits::as_of_now(RowId row, Deadline deadline) const {
   if (works(row, deadline.held)) return {deadline_for(deadline.held), deadline.held};
   return {std::max(deadline.second, second_)};
+}
+
+std::vector<Cohort> Waits::cohorts_of(RowId row) const {
+  std::vector<Cohort> found;
+  for (const auto [members, deadline, bank] : cohorts_.of(row)) {
+    if (const SlotMask left = members & (*banks_[bank])[row].stale(); left != 0)
+      found.push_back({left, as_of_now(row, deadline), bank});
+  }
+  return found;
+}
+
+void Waits::take_over(RowId row, Deadline deadline, std::vector<Cohort> cohorts) {
+  if (deadline.second != 0 || deadlines_[row].second != 0) deadlines_[row] = deadline;
+  with_held_routes_.add(row);
+  cohorts_.remove(row);
+  if (!cohorts.empty() && cohorts_.has_room(table_.budget)) cohorts_.edit(row) = std::move(cohorts);
 }
 
 // A route that still works has no deadline yet, so its time starts anew at each look. No decision

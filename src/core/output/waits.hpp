@@ -83,12 +83,10 @@ class Waits : private RowFollower {
   // Call before the offers that no row has are freed. The route that neighbors hold is kept while
   // they wait, so that it is known if it returns. No other route may pass for it by its number.
   void keep_held_routes(OfferStore::Census& census);
-  // These two are for a handover. `held` is set only if it still works.
-  [[nodiscard]] Deadline deadline_of(RowId row) const;
-  void take_over(RowId row, Deadline deadline) {
-    if (deadline.second != 0 || deadlines_[row].second != 0) deadlines_[row] = deadline;
-    with_held_routes_.add(row);
-  }
+  // These three are for a handover. `held` is set only if it still works.
+  [[nodiscard]] Deadline deadline_of(RowId row) const { return as_of_now(row, deadlines_[row]); }
+  [[nodiscard]] std::vector<Cohort> cohorts_of(RowId row) const;
+  void take_over(RowId row, Deadline deadline, std::vector<Cohort> cohorts);
   // The waits that we are free to end must end: for a hold, and for the reply to a name.
   [[nodiscard]] bool is_pressing(RowId row) const {
     return is_overdue(row) || deadline_of_doubt(row) <= second_;
@@ -133,6 +131,7 @@ class Waits : private RowFollower {
   [[nodiscard]] Second deadline_of_doubt(RowId row) const {
     return doubted_.has(row) ? deadlines_of_doubts_[row] : UINT32_MAX;
   }
+  [[nodiscard]] Deadline as_of_now(RowId row, Deadline deadline) const;
   void remember(RowId row, Staleness staleness);
   bool note_death(RowId row, OfferId route);
   void limit_by_doubt(RowId row, Second second);

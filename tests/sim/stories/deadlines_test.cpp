@@ -177,7 +177,10 @@ TEST(ReturningSource, DoesNotLiftTheDeadlineOfItsLastSessionsRoute) {
 }
 
 // When the kernel stalls, one reader has the backup, and the other still has the lost route.
-TEST(MixedHolders, EachHasTheDeadlineOfTheRouteThatItHolds) {
+struct MixedHolders : testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutAnUpgrade, MixedHolders, testing::Bool());
+
+TEST_P(MixedHolders, EachHasTheDeadlineOfTheRouteThatItHolds) {
   SimulatedExchange net{Seed{7}, {.hold_time = 9s}};
   const auto [hub, lost, backup, quick, late] =
       net.add_members(Asn{100}, Asn{200}, Asn{300}, Asn{400}, Asn{500});
@@ -195,6 +198,7 @@ TEST(MixedHolders, EachHasTheDeadlineOfTheRouteThatItHolds) {
   net.originate(hub, prefix);
   net.advance(5s);
   ASSERT_THAT(net.path(late, prefix), ElementsAre(Asn{100}, Asn{200}));
+  ASSERT_TRUE(!GetParam() || net.node(hub).upgrade());
 
   net.advance(8s);
   EXPECT_FALSE(net.route(late, prefix));
