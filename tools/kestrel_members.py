@@ -11,6 +11,7 @@ import operator
 import os
 import pwd
 import re
+import resource
 import shlex
 import shutil
 import subprocess
@@ -38,8 +39,11 @@ LONGEST_MACRO = 10_000  # far below what a command line can hold
 LONGEST_PREFIX = {4: 24, 6: 48}
 LONGEST_RESTART = 365 * 86_400
 PASSWORD_KEYS = {"password", "password_file"}
+QUERY_BYTES = 1 << 30  # for about four million prefixes
 QUERY_SECONDS = 600
 QUERIES_AT_ONCE = 4
+RANGE = re.compile(r"parsed prefix-range \S+/(\d+)\^\S+ as \d+-(\d+)")
+ROUTE_SET_BYTES = 200 << 20
 SERVICE_FOLDER = Path("/etc/kestrel")
 SERVICE_USER = "kestrel"
 STATES_IN_SERVICE = ("active", "connected", "operational")
@@ -49,6 +53,12 @@ SET_NAME = re.compile(r"(?:\w[\w-]*::)?(?:AS\d+|[AR]S-[\w-]+)(?::(?:AS\d+|[AR]S-
 
 class BadInput(Exception):
     pass
+
+
+class FailedQuery(BadInput):
+    def __init__(self, text: str, trace: str) -> None:
+        super().__init__(text)
+        self.trace = trace
 
 
 def warn(text: str) -> None:
@@ -523,14 +533,27 @@ def dropped_ranges(trace: str, widen_to: int) -> Iterator[Table]:
                    "less-equal": max(int(length), min(widen_to, int(most)))}
 
 
-def query(command: list[str], widen_to: int = 0) -> list[Any]:
-    result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True,
-                            timeout=QUERY_SECONDS)
+def with_memory_limit(command: list[str], most_bytes: int) -> list[str]:
+    """Members write their own sets, and bgpq4 stores each prefix of a range such as ::/0^+."""
+    if shutil.which(command[0]) is None:
+        return command  # for the usual error
+    present = resource.getrlimit(resource.RLIMIT_DATA)[0]
+    if present != resource.RLIM_INFINITY:
+        most_bytes = min(most_bytes, present)
+    return ["prlimit", f"--data={most_bytes}:", "--core=0:", "--", *command]
+
+
+def query(command: list[str], widen_to: int = 0, most_bytes: int = QUERY_BYTES) -> list[Any]:
+    result = subprocess.run(with_memory_limit(command, most_bytes), stdin=subprocess.DEVNULL,
+                            capture_output=True, timeout=QUERY_SECONDS)
     trace = result.stderr.decode(errors="replace")
     complaint = DEBUG_MESSAGE.sub("", trace).strip()
     # Where the registry answers with an error, bgpq4 prints the rest of the list, and exits 0.
-    if result.returncode != 0 or re.search("(Error|Multiple keys) expanding", complaint):
-        raise BadInput(f"{shlex.join(command)} failed: {complaint!a:.200}")
+    if result.returncode != 0 or re.search("(Error|Multiple keys) expanding|Cannot allocate",
+                                           complaint):
+        if result.returncode < 0:
+            complaint = f"it crashed, perhaps because the set is too large. {complaint}".strip()
+        raise FailedQuery(f"{shlex.join(command)} failed: {complaint!a:.200}", trace)
     try:
         return [*entries_of(result.stdout), *dropped_ranges(trace, widen_to)]
     except ValueError as error:
@@ -567,10 +590,25 @@ def covers(entries: list[Table], others: list[Table]) -> bool:
 
 def ask_registry(member: Member, options: argparse.Namespace) -> Lists:
     """Asks for each set by itself too, since bgpq4 passes over an unknown one without a word."""
-    def prefixes_of(*words: str, version: int = member.version) -> list[Table]:
+    def prefixes_of(*words: str, version: int = member.version,
+                    most_bytes: int = QUERY_BYTES) -> list[Table]:
         widen_to = LONGEST_PREFIX[version] if options.more_specifics else 0
         longer = ["-R", str(widen_to)] if widen_to else []
-        return query([*options.bgpq4, f"-{version}", "-j", "-A", *longer, *words], widen_to)
+        return query([*options.bgpq4, f"-{version}", "-j", "-A", *longer, *words], widen_to,
+                     most_bytes)
+
+    def prefixes_of_route_set(*words: str, version: int = member.version) -> list[Table]:
+        """A range that is too wide to be listed ends at the longest prefix that networks pass."""
+        try:
+            return prefixes_of(*words, version=version, most_bytes=ROUTE_SET_BYTES)
+        except FailedQuery as failure:
+            ranges = [(int(length), int(most)) for length, most in RANGE.findall(failure.trace)]
+        longest = LONGEST_PREFIX[version]
+        if all(most <= max(longest, length + 16) for length, most in ranges):
+            return prefixes_of(*words, version=version)
+        warn(f"AS{member.asn} gets no IPv{version} prefixes beyond /{longest} from {words[-1]}: "
+             "it has a range that is too wide for bgpq4")
+        return prefixes_of("-m", str(longest), *words, version=version)
 
     names = member.irr_objects()
     route_sets = [name for name in names if re.search("(^|:)RS-", name)]
@@ -583,8 +621,9 @@ def ask_registry(member: Member, options: argparse.Namespace) -> Lists:
             # Given RIPE::RS-X, bgpq4 skips the sets within it, and spoils its JSON.
             source, _, bare = name.rpartition("::")
             words = ["-d", "-S", source, bare] if source else ["-d", bare]
-            of_route_sets += (found := prefixes_of(*words))
-            if not found and not prefixes_of(*words, version=4 if member.version == 6 else 6):
+            of_route_sets += (found := prefixes_of_route_set(*words))
+            other_version = 4 if member.version == 6 else 6
+            if not found and not prefixes_of_route_set(*words, version=other_version):
                 void_sets[name] = "prefixes"
         elif not is_asn(name):
             origins.update(found := query([*options.bgpq4, f"-{member.version}", "-j", "-t", name]))
