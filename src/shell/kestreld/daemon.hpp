@@ -39,7 +39,7 @@ class Daemon {
   [[nodiscard]] bool is_settled() const;
   void read_signal();
   [[nodiscard]] std::string metrics() const;
-  [[nodiscard]] Reloader::Outcome check_settings(const Config& config, bool force) const;
+  [[nodiscard]] Reloader::Outcome check_settings(const Config& config, Reloader::Kind kind) const;
   // For `plan`, which opens no socket.
   [[nodiscard]] Reloader::Outcome check_reload(const Config& config, bool force);
   // Null unless that configuration would begin a wait for RPKI records.

@@ -33,17 +33,39 @@ std::int64_t bytes_for_new_backups(const Router& router, const Config& config) {
   return sessions * bytes_for_a_page * static_cast<std::int64_t>(router.selection().page_count());
 }
 
+// A reload copies its settings into a growing vector, and indexes it in several ways.
+constexpr std::size_t bytes_for_a_neighbor = sizeof(Neighbor) + (3 * sizeof(NeighborConfig)) + 512;
+
+std::size_t count_unknown(const Router& router, const Config& config) {
+  return std::ranges::count_if(config.neighbors, [&](const NeighborConfig& entry) {
+    if (entry.is_unnumbered) return router.find_neighbor(entry.name) == nullptr;
+    return !entry.range && router.roster().at(entry.session.address).empty();
+  });
+}
+
+bool fits(std::int64_t bytes) {
+  // A little is always allowed, since this may be the reload that mends a shortage.
+  return bytes <= memory_margin() / 64 ||
+         bytes <= memory_left(memory_use(), spare_heap_bytes()) - memory_margin() * 3 / 4;
+}
+
 }  // namespace
+
+bool has_room_for_new_neighbors(const Router& router, const Config& config) {
+  return fits(static_cast<std::int64_t>(count_unknown(router, config) * bytes_for_a_neighbor));
+}
+
+std::size_t bytes_freed_by_removed_neighbors(const Router& router, const Config& config) {
+  const std::size_t running = router.config().neighbors.size();
+  const std::size_t kept = config.neighbors.size() - count_unknown(router, config);
+  return (running - std::min(running, kept)) * bytes_for_a_neighbor;
+}
 
 bool has_room_for_neighbors(const Router& router, const Config& config) {
   const std::optional<std::int64_t> for_rules = growth_that_matters(router, config);
   if (!for_rules) return false;
   // Backups take their room at once, before the rules have freed any.
-  const std::int64_t bytes =
-      std::max<std::int64_t>(*for_rules, 0) + bytes_for_new_backups(router, config);
-  // A little is always allowed, since this may be the reload that mends a shortage.
-  return bytes <= memory_margin() / 64 ||
-         bytes <= memory_left(memory_use(), spare_heap_bytes()) - memory_margin() * 3 / 4;
+  return fits(std::max<std::int64_t>(*for_rules, 0) + bytes_for_new_backups(router, config));
 }
 
 std::size_t bytes_freed_by_import_rules(const Router& router, const Config& config) {

@@ -187,7 +187,8 @@ Reloader::Outcome Reloader::apply(const Job& job) {
     for_rollback = bytes_for_rollback(*loaded_.config, router_.config()) +
                    roa_feed_.bytes_to_return_from(*loaded_.config) +
                    bytes_to_await_roas_again(router_, *loaded_.config);
-    freed = bytes_freed_by_import_rules(router_, *loaded_.config);
+    freed = bytes_freed_by_import_rules(router_, *loaded_.config) +
+            bytes_freed_by_removed_neighbors(router_, *loaded_.config);
     if (std::cmp_less(memory_left(memory_use(), spare_heap_bytes()) - memory_margin() / 2,
                       for_rollback))
       return std::unexpected("there is not enough memory to roll it back");
