@@ -14,7 +14,10 @@ class CacheConnection final : public RecordSource {
 
   void restart(std::string reason) override;
   void refuse_batch() override;
-  [[nodiscard]] bool is_up() const override { return has_delivered_; }
+  // The client may have ended the connection before its last batch is delivered.
+  [[nodiscard]] bool is_up() const override {
+    return has_delivered_ && client_.state() != RtrClient::State::idle;
+  }
   [[nodiscard]] bool is_expected() const override;
   [[nodiscard]] Instant expiry() const override { return client_.expiry(); }
   void set_expiry(Instant expiry) override { client_.set_expiry(expiry); }

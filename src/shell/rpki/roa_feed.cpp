@@ -63,6 +63,11 @@ void RoaFeed::prepare(const Config& config, std::function<void(Prepared)> done) 
 void RoaFeed::start_trial() {
   const Config& config = *trials_.front().config;
   const bool is_enough = suffice(config.rpki_caches, true, tests_aspas(config));
+  // Beside a new cache, the new file may hold only a few local records.
+  const bool only_swaps_files =
+      config.rpki_file && std::ranges::all_of(config.rpki_caches, [this](const Server& server) {
+        return caches_.contains(server);
+      });
   build_ = std::make_shared<Build>();
   build_->table = table_;
   build_->lost_a_cache = lost_a_cache_;
@@ -73,7 +78,8 @@ void RoaFeed::start_trial() {
   const Cache unknown;
   const Cache* file = &unknown;
   for (const auto& [server, cache] : caches_) {
-    const bool is_replaced = is_enough || (cache.file != nullptr && config.rpki_file);
+    const bool is_replaced =
+        is_enough || (cache.file != nullptr && !cache.is_removed && only_swaps_files);
     if (cache.file != nullptr && names(config, server)) {
       file = &cache;
     } else if (is_replaced && !names(config, server)) {
