@@ -101,6 +101,7 @@ void Roster::reconfigure(Instant now) {
   for (std::size_t i = 0; i < wanted.size(); ++i) {
     if (kept[i] != nullptr) neighbors_[i] = std::move(old[places[kept[i]->slot()]]);
   }
+  await_ranges(old);
   for (const std::unique_ptr<Neighbor>& removed : old) {
     if (removed) dismiss(*removed, now);
   }
@@ -109,10 +110,32 @@ void Roster::reconfigure(Instant now) {
   }
   for (std::size_t i = 0; i < wanted.size(); ++i) {
     neighbors_[i]->reconfigure(wanted[i], now);
-    if (wanted[i].range) next_expiry_ = now + expiry_interval;
+    if (!wanted[i].range) continue;
+    next_expiry_ = now + expiry_interval;
+    awaited_ranges_.erase(*wanted[i].range);  // it has a neighbor to wait for
   }
   index_addresses();
   note_change();
+}
+
+// A mistyped range has no neighbors that are down, and so would look as if all were well.
+void Roster::await_ranges(const Neighbors& removed) {
+  const Config& config = *parts_.settings.config;
+  awaited_ranges_.clear();
+  bool has_lost_any = false;
+  for (const std::unique_ptr<Neighbor>& caller : removed) {
+    if (!caller || !caller->config().range || !caller->is_established()) continue;
+    has_lost_any = true;
+    const NeighborConfig* range = range_for(config, caller->config().session.address);
+    if (range != nullptr && range->enabled) awaited_ranges_.insert(*range->range);
+  }
+  const std::set<Prefix> before = std::exchange(ranges_, {});
+  for (const NeighborConfig& entry : config.neighbors) {
+    if (!entry.range) continue;
+    ranges_.insert(*entry.range);
+    if (has_lost_any && entry.enabled && !before.contains(*entry.range))
+      awaited_ranges_.insert(*entry.range);
+  }
 }
 
 void Roster::index_addresses() {
@@ -271,6 +294,7 @@ Instant Roster::run_timers(Instant now) {
 }
 
 void Roster::neighbor_up(const Neighbor& neighbor) {
+  if (const auto& range = neighbor.config().range) awaited_ranges_.erase(*range);
   if (is_client_from_range(neighbor) && neighbor.history().established_count == 1)
     unpooled_.insert(neighbor.config().session.asn);
   reflecting_changed(neighbor);

@@ -46,6 +46,8 @@ class Roster : private NeighborObserver {
     return slot < by_slot_.size() ? by_slot_[slot] : nullptr;
   }
   [[nodiscard]] std::vector<Neighbor*> at(const Address& address) const;
+  // The ranges that the last reload put in place of callers' sessions, until each has had one.
+  [[nodiscard]] const std::set<Prefix>& awaited_ranges() const { return awaited_ranges_; }
   // Changes whenever a neighbor comes or goes, or its settings may have changed.
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
   void carry(auto& archive) { archive("back-off of a caller?", penalties_); }
@@ -57,6 +59,7 @@ class Roster : private NeighborObserver {
   bool take_med_stance();
   void review_meds(const Neighbor* leaving);
   void pool_next_hops(Asn asn, Instant now);
+  void await_ranges(const Neighbors& removed);
   void forget_absent(Instant now);
   void add_callers(const Config& config, std::vector<NeighborConfig>& wanted) const;
   [[nodiscard]] Instant last_seen(const Neighbor& caller) const;
@@ -77,6 +80,8 @@ class Roster : private NeighborObserver {
   std::multimap<Address, Neighbor*> by_address_;
   std::map<Slot, Instant> last_calls_;    // of those from a range
   std::map<Address, Penalty> penalties_;  // of callers that are no longer among the neighbors
+  std::set<Prefix> ranges_;               // as of the last reload
+  std::set<Prefix> awaited_ranges_;
   RateLimit sighting_lines_{10, Seconds{10}};
   Instant next_expiry_ = never;
   std::set<Asn> unpooled_;  // whose clients from a range have come or gone
