@@ -19,6 +19,9 @@ Another Kestrel sends within a second of the heal.
 
 **Left:** A prefix without a backup returns as soon as the link answers, even if it was withdrawn meanwhile, since waiting would prolong the outage of all the others. After a cut of over 30 s, a stale route can still displace its backup.
 
+**An attempt at the first** took the link's routes out of use from the heal until the neighbor's TCP had had its turn ([the patch](../experiments/guesses-about-the-host.patch)). It passed `test_a_withdrawn_only_route_goes_soon_after_the_heal`, which is marked.
+But after a cut of 9 s, a prefix that had not been withdrawn was then without a route for 4.8 s on a working link, against none before. So it was not kept.
+
 **Test:** `tests/system/sessions/test_stale_route_after_a_heal.py` failed before, and `LinkAfterACut` has the unit tests.
 
 **Earlier:** Between Kestrels the wait of 1 s suffices from Linux 6.15 on. On older kernels a quiet session now resends

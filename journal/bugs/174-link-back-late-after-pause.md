@@ -20,6 +20,6 @@ limit on waking does not move a timer that is already set, and no socket call ma
 **Cost:** With a hold time of over 16 s, a write takes one more system call, and the first in a second takes three. That was not measured.
 A window that shrinks in a cut while we are paused ends the session after 3.6 s, as it does with the default hold time.
 
-**Left:** The link still returns late if the daemon is paused with bytes unsent, as in a large transfer or while our own host has no route. A reset would be worse.
+**Left:** The link still returns late if the daemon is paused with bytes unsent, as in a large transfer or while our own host has no route. A reset would be worse. `test_a_pause_in_a_large_transfer` is marked for that, and took 10.1 s.
 
 The first version also lowered the limit while unsent bytes fitted the window. By reading, a route that was then lost during a pause would make Linux count refused sends as window probes, and end the session. That was not reproduced.

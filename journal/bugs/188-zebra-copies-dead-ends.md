@@ -33,3 +33,7 @@ The file's last test passed at times before the fix, since zebra's sweep at its 
 **Its cost.** A running zebra 8.4.4 now logs an error for each route that we write on an object: 5,000 for 5,000 routes, against none with protocol 186. It leaves the routes alone.
 So `protocol = 186` stays useful beside FRR with a large table, and the first fix stays for it.
 With that protocol, zebra still copies routes beyond the budget of objects, which a marked case of the last test shows.
+
+**An attempt at that** gave every next hop its objects, with no budget and no crowded links ([the patch](../experiments/guesses-about-the-host.patch)). The marked case then passed in its one run, and in three of three with the budget alone lifted.
+But `ACrowdedLinksCarrierTakesFewWalks` then counted 601 walks of the table for a lost carrier, in place of 1, and each is what [87](087-many-next-hops-lost.md) measured at 0.1 s for a full table.
+A small table did not show that: with 2,500 next hops and 17,500 routes, taking the link down took 0.04 s either way. A full table was not tried. A neighbor could also make two objects for each of its routes, so the attempt was not kept.

@@ -18,6 +18,6 @@ The cost is that such packets of the host then go onto the link. Forwarded packe
 
 **Rejected.** Leaving those routes out would lose a moved server's traffic, or ignore a blackhole. Rules that jump past TCP, UDP and ICMP would have moved the host's tunnels to every service address in the range.
 
-**Still open,** each with a marked test in `test_range_of_all_addresses_stays_locked_out.py`. With [a block on the loopback](451-callers-rule-moves-other-packets.md) no rule may be added, and without a rule Linux cannot route
-our answers apart from other packets. Routes by type of service need no rule, but anybody's packets can bear that type, and would then circle. Beyond 4,096 routes of the host in a range, nothing is copied, since all are looked up again at each change of the host.
-Lifting that needs a list of changed prefixes from the watcher, which has not been built.
+**Still open,** each with a marked test. With [a block on the loopback](451-callers-rule-moves-other-packets.md) no rule may be added, and without a rule Linux cannot route
+our answers apart from other packets. Routes by type of service need no rule, but anybody's packets can bear that type, and would then circle.
+The bound of 4,096 routes of the host [has since become 50,000](660-many-host-routes-lock-out-callers.md).

@@ -25,3 +25,12 @@ The same model found that each deleted link left its tag for good. Those now go 
 **A link that is deleted and made again** has a new index, so its neighbors were still awaited. A tag's number is now a hash of the link's name. `test_remade_link_is_called_preserved.py` shows it, and counts the tags.
 A link that returns under another name is still awaited. So is each link in the first restart from 0b9a948f, whose tags go by the index, unless no link has a route left.
 Two names share a number once in a million pairs. A link that never had a gateway may then pass for a lost one.
+
+**Two more attempts** were built and run on real daemons ([the patch](../experiments/guesses-about-the-host.patch)). Each passes its marked test, and withdraws routes that work, so neither was kept. The times are from one run each.
+
+| attempt | where it does harm | the customer kept the working route for |
+| --- | --- | --- |
+| With `install`, a tag goes with the last gateway on its link, so that it can be believed | Only defaults are installed. The first provider's link bounces, and the second's default carries all packets | 0.1 s, in place of 30 s |
+| Once any link is lost, no absent neighbor is awaited | A provider on a link that kept its routes is slow to return | 0.1 s, in place of 30 s |
+
+End-of-RIB withdraws all that has not been sent again. To withdraw only the lost prefixes, the daemon would have to know them, and Linux has removed the only record.

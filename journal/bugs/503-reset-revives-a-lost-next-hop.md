@@ -19,3 +19,8 @@ A fresh daemon cannot know what the IGP once had, so a restart still revives the
 **Regressions,** found by a model testing the fix. A session with the next hop's address revived it only at the host's next change, or not at all if it was up before the reset.
 It now does so at once, and a next hop with a live session is not remembered. Also, a host route straight onto the sender's link passed for its subnet.
 The tests are `test_next_hop_stays_dead_beside_its_session.py` and `test_reset_revives_a_next_hop_on_the_reflectors_link.py`.
+
+**An attempt at the restart** needed no memory: an iBGP neighbor's next hop takes the default route only while a session with its very address is up ([the patch](../experiments/guesses-about-the-host.patch)).
+It passed the marked test. But it makes every reflected route unusable on a router that reaches the other borders by its default alone, which c543695c's manual allows.
+Of the 62 other cases that were run, which have iBGP and a default route in their files, the two of `test_plan_changes_resolution.py` failed for that.
+A fresh daemon sees the same host and the same UPDATE in both networks, so no rule can be right for both. That is **still open**, and `test_restart_revives_a_lost_next_hop` is marked.

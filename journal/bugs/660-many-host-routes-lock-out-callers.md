@@ -14,3 +14,16 @@
 
 **Regression,** found by a model testing the fix. When 20,000 routes of the host appeared under one learned route, routing stalled for over 20 s. That route was judged again for each of them, and each judgment walked them all.
 It is now judged once (`test_crowded_range_stalls_routing.py`). With 20,000 routes inside an own prefix, a change of the host took 26 ms of processor time.
+
+## Beyond 50,000 routes
+
+That is **still open**. `tests/system/kernel/test_huge_host_table_locks_out_a_caller.py` has a marked test for the route that the host gains later, and one for an own prefix that holds over 50,000 of the host's routes.
+
+An attempt lifted the bound ([the patch](../experiments/guesses-about-the-host.patch)), and passed both. But every change of the host surveys all copies again, on the routing thread. These are means of five changes on a busy machine, with the host's routes inside an own prefix.
+
+| routes of the host | processor time for a change, with and without the bound | memory, with and without |
+| --- | --- | --- |
+| 50,001 | 15 and 166 ms | 21 and 35 MB |
+| 200,000 | 15 and 653 ms | 49 and 177 MB |
+
+Beside another daemon's Internet table, which changes all the time, routing would hardly run. A fix needs the watcher to say which prefixes have changed, and that was not built.

@@ -20,3 +20,6 @@ A first attempt went by those 4 s alone. A model testing it lost the traffic to 
 
 **While an adjacent neighbor or a range is awaited,** the route goes as soon as Linux reports that its gateway has failed to answer ARP or NDP. Our own calls make Linux ask, and such a route carries nothing, so no guess is needed.
 A gateway that still answers, but no longer forwards, keeps the session down until that wait is over. It cannot be told from the gateway of the loopback above.
+
+**An attempt at that rest** removed the route after the 4 s, whoever else was awaited ([the patch](../experiments/guesses-about-the-host.patch)). The marked test passed, and `test_graceful_restart_drops_a_loopback` failed: the loopback's packets went to the default gateway.
+Sending only our own BGP packets by the host's route would serve both, as [the callers' table](197-route-locks-out-a-range.md) does. That needs a second kind of rule for our own calls, and was not built.

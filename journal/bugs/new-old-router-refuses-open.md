@@ -31,6 +31,8 @@ A guess holds only for an OPEN that we had seen before we guessed. A first one g
 The price is one more handshake for one neighbor in four whose address also runs such a health check. The test is `tests/system/sessions/test_caller_hangs_up_before_its_open.py`.
 
 **Not done:** A caller that resets the connection is not guessed at (see [588](588-guess-locks-us-out-of-openbgpd.md)).
+An attempt counted such resets for the neighbor's own calls only, since an idle router makes none ([the patch](../experiments/guesses-about-the-host.patch)). It passed the marked test.
+But a health check that connects and resets looks the same. After 8 to 15 of those from a sound neighbor's address, its next call got a Cease in two cases of eight, and in none without the attempt. So it was not kept.
 RFC 5492 §3 suggests an OPEN with no capabilities at all. That would silently lose IPv6 and four-byte AS numbers.
 
 **Test:** `tests/system/test_refused_capability.py`, and `HangUps` in `tests/unit/session`.
