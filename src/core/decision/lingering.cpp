@@ -29,11 +29,20 @@ bool is_stale_copy(const Table& table, Offer offer, Offer drained) {
 
 // That router lingers as we do, and offers its own route all the while. Nothing says whether a
 // client sends spares, but it leaves the drained route for a narrower one only after we have.
-bool is_spare_of_a_kestrel(const Table& table, Offer offer) {
+bool is_spare_of_a_kestrel(const Table& table, std::span<const OfferId> offers, Offer offer,
+                           Offer drained) {
   const Source& source = table.sources[offer.source()];
-  const bool follows_us = source.reflector_client && offer.assessment().reach != Reach::everyone;
-  return (source.may_offer_spares || follows_us) && source.takes_catalogs &&
-         !offer.attributes().originator();
+  if (!source.is_kestrel) return false;
+  if (!offer.attributes().originator()) {
+    const bool follows_us = source.reflector_client && offer.assessment().reach != Reach::everyone;
+    return source.may_offer_spares || follows_us;
+  }
+  // A reflector passes a lingering route on only while it uses it, so its other paths are spares.
+  return std::ranges::any_of(offers, [&](OfferId id) {
+    const Offer other = table.offers[id];
+    return table.neighbor_of(other.source()) == table.neighbor_of(offer.source()) &&
+           (table.offers.rank(id).lingers() || is_stale_copy(table, other, drained));
+  });
 }
 
 // Our AS originates it, so it would have won without the drain too.
@@ -70,7 +79,8 @@ bool lingers(const Table& table, std::span<const OfferId> offers, OfferId draine
   const auto shows_a_move = [&](OfferId id) {
     const Offer other = table.offers[id];
     return !table.offers.rank(id).lingers() && other.is_eligible() && is_internal(table, other) &&
-           !is_stale_copy(table, other, route) && !is_spare_of_a_kestrel(table, other);
+           !is_stale_copy(table, other, route) &&
+           !is_spare_of_a_kestrel(table, offers, other, route);
   };
   if (is_internal(table, route) && std::ranges::any_of(offers, shows_a_move)) return false;
   return winner.assessment().reach != Reach::everyone || is_stale_copy(table, winner, route) ||

@@ -388,15 +388,17 @@ std::size_t Neighbor::accepted() const {
 }
 
 Source Neighbor::source_for(const Connection& connection, Instant last_heard) const {
+  const Open& theirs = connection.agreement.theirs;
   return {.address = config_.session.address,
           .port = config_.session.port,
-          .asn = connection.agreement.theirs.asn,
-          .id = connection.agreement.theirs.id,
+          .asn = theirs.asn,
+          .id = theirs.id,
           .relationship = config_.session.relationship,
           .reflector_client = config_.reflector_client,
           .grace = connection.agreement.hold_time + Seconds{5},
           .last_heard = last_heard,
           .takes_catalogs = connection.agreement.catalogs,
+          .is_kestrel = theirs.catalogs || theirs.reflects.has_value(),
           .may_offer_spares = may_offer_spares(config_, connection.agreement)};
 }
 

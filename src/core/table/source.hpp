@@ -47,6 +47,7 @@ struct Source {
   std::size_t accepted = 0;
   PerFamily<std::uint32_t> received_of;  // not kept up once it is lost
   bool takes_catalogs = false;
+  bool is_kestrel = false;        // its OPEN has one of our own capabilities
   bool may_offer_spares = false;  // iBGP routes that it does not use itself
   // Set if this slot has further paths of the neighbor in that one (router/received_paths.hpp).
   Slot first_slot = local_slot;
@@ -66,6 +67,7 @@ struct Source {
     grace = next.grace;
     last_heard = next.last_heard;
     takes_catalogs = next.takes_catalogs;
+    is_kestrel = next.is_kestrel;
   }
 
   // That of its neighbor, given its own.
