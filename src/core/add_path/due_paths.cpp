@@ -106,15 +106,21 @@ bool DuePaths::depends_on_us(const Row& routes, PrefixId id) const {
          });
 }
 
-bool DuePaths::works(Cell path, RowId row, PrefixId id) {
+bool DuePaths::works(Cell path, RowId row, PrefixId id, Reach least) {
   const auto source = static_cast<Slot>(path.source);  // a handover leaves it at the local slot
   return std::ranges::any_of(table_.rows[row].offers(), [&](OfferId offer) {
     PrefixGroup ids = group_of(id);
     return (source == local_slot || source == table_.offers.source_of(offer)) &&
-           table_.is_eligible(offer) &&
+           table_.is_eligible(offer) && table_.offers[offer].assessment().reach >= least &&
            (bank_.audience(table_, offer, family_of(offer)) & bit(position_)) != 0 &&
            encode(offer, ids, checked_) && is_form_of(path, checked_.cell);
   });
+}
+
+Reach DuePaths::reach_to_stand_in_for(const DuePath& path) const {
+  const Reach reach = table_.offers[path.offer].assessment().reach;
+  const bool is_internal = bank_[position_].profile.relationship == Relationship::internal;
+  return is_internal && reach <= Reach::everyone ? reach : Reach::nobody;
 }
 
 SlotMask DuePaths::due_alike(RowId row, PrefixGroup ids, SlotMask among) const {

@@ -34,8 +34,11 @@ class DuePaths {
   // Narrows some prefixes of the row to those that are due the same paths as the lowest. The
   // result is valid until the next call.
   std::span<const DuePath> find(RowId row, PrefixGroup& ids);
-  // Whether the source of a path that was sent still offers it.
-  bool works(Cell path, RowId row, PrefixId id);
+  // Whether the source of a path that was sent still offers it, and with at least that reach.
+  bool works(Cell path, RowId row, PrefixId id, Reach least = Reach::nobody);
+  // The reach that a path needs to stand in for this one. With less, an iBGP neighbor that turned
+  // to it would withdraw the prefix from some of its own neighbors.
+  [[nodiscard]] Reach reach_to_stand_in_for(const DuePath& path) const;
   // Those of `among`, who have the recipient's profile, that are due the same for these prefixes.
   [[nodiscard]] SlotMask due_alike(RowId row, PrefixGroup ids, SlotMask among) const;
 

@@ -346,47 +346,63 @@ void PathSender::send(PrefixGroup ids, RowId row, std::span<const DuePath> due, 
     return held_.at(first, cells[&path - due.data()]).digest == path.cell.digest;
   };
   const bool awaits_all = pace != Pace::go && !due.empty() && std::ranges::none_of(due, is_held);
+  const Reach least = due.empty() ? Reach::nobody : due_.reach_to_stand_in_for(due.front());
+  const auto stands_in = [&](const DuePath& path) {
+    return is_held(path) && table_.offers[path.offer].assessment().reach >= least;
+  };
+  bool needs_a_path = pace == Pace::wait && std::ranges::none_of(due, stands_in);
   for (std::size_t rank = 0; rank < due.size(); ++rank) {
     const DuePath& path = due[rank];
     const Cell old = held_.at(first, cells[rank]);
     if (waits_among_additions(old, path.cell, queue)) {
       outcome.put_off |= ids.prefixes;
-    } else if (const bool is_new = !is_held(path); pace == Pace::go || !is_new) {
-      for (const unsigned place : SetBits{old == path.cell ? 0 : ids.prefixes}) {
-        if (is_new) writer_.announce(prefix_id(ids.page, place), cells[rank], path);
-        held_.set(prefix_id(ids.page, place), cells[rank], path.cell);
-      }
+    } else if (pace == Pace::go || is_held(path)) {
+      put(ids, cells[rank], path);
     } else {
       outcome.waiting |= ids.prefixes;
-      await_successor(ids, row, cells[rank], pace,
-                      awaits_all && rank == 0 && !has_other_working_path(first, row, cells[rank]));
+      if (old.is_empty()) continue;
+      needs_a_path = needs_a_path && !has_stand_in(first, row, cells[rank], least);
+      if (await_successor(ids, row, cells[rank], pace, needs_a_path)) needs_a_path = false;
     }
   }
   for (std::size_t cell = 0; cell < held_.cells_of(first); ++cell) {
     if (std::ranges::count(cells, cell) != 0) continue;
-    awaits_all ? await_successor(ids, row, cell, pace, false) : withdraw(ids, cell);
+    if (awaits_all) {
+      await_successor(ids, row, cell, pace, false);
+    } else {
+      withdraw(ids, cell);
+    }
   }
 }
 
-bool PathSender::has_other_working_path(PrefixId id, RowId row, std::size_t than) const {
-  for (std::size_t cell = 0; cell < held_.cells_of(id); ++cell) {
-    const Cell path = held_.at(id, cell);
-    if (cell != than && !path.is_empty() && due_.works(path, row, id)) return true;
+void PathSender::put(PrefixGroup ids, std::size_t cell, const DuePath& path) {
+  const Cell old = held_.at(first_of(ids), cell);
+  if (old == path.cell) return;
+  for (const unsigned place : SetBits{ids.prefixes}) {
+    if (old.digest != path.cell.digest) writer_.announce(prefix_id(ids.page, place), cell, path);
+    held_.set(prefix_id(ids.page, place), cell, path.cell);
+  }
+}
+
+bool PathSender::has_stand_in(PrefixId id, RowId row, std::size_t cell, Reach least) const {
+  for (std::size_t other = 0; other < held_.cells_of(id); ++other) {
+    const Cell path = held_.at(id, other);
+    if (other != cell && !path.is_empty() && due_.works(path, row, id, least)) return true;
   }
   return false;
 }
 
-// A dead path stays meanwhile only if the recipient would be left with none.
-void PathSender::await_successor(PrefixGroup ids, RowId row, std::size_t cell, Pace pace,
-                                 bool is_only_path) {
+// A dead path stays meanwhile only if no other can stand in for it.
+bool PathSender::await_successor(PrefixGroup ids, RowId row, std::size_t cell, Pace pace,
+                                 bool is_needed) {
   const Cell old = held_.at(first_of(ids), cell);
-  if (old.is_empty()) return;
-  const auto is_dead = [&] { return !due_.works(old, row, first_of(ids)); };
-  if (pace == Pace::wait && is_only_path) {
-    if (!waits_.has_deadline(row) && is_dead()) waits_.impose_deadline(row);
-  } else if (pace == Pace::hunted || is_dead()) {
+  if (old.is_empty() || (pace != Pace::hunted && due_.works(old, row, first_of(ids)))) return false;
+  if (!is_needed) {
     withdraw(ids, cell);
+  } else if (!waits_.has_deadline(row)) {
+    waits_.impose_deadline(row);
   }
+  return is_needed;
 }
 
 void PathSender::withdraw(PrefixGroup ids, std::size_t cell) {

@@ -68,7 +68,7 @@ class PathSender {
  private:
   enum class Pace : std::uint8_t {
     go,
-    wait,                // and a dead path stays, if the recipient has no other
+    wait,                // and a dead path stays, if the recipient has no stand-in
     wait_past_deadline,  // and no dead path stays
     hunted,              // no path stays that is not due
   };
@@ -98,8 +98,10 @@ class PathSender {
   [[nodiscard]] Pace pace_of(RowId row, Waits::Verdict verdict) const;
   void send(PrefixGroup ids, RowId row, std::span<const DuePath> due, Pace pace, Queue queue,
             Outcome& outcome);
-  [[nodiscard]] bool has_other_working_path(PrefixId id, RowId row, std::size_t than) const;
-  void await_successor(PrefixGroup ids, RowId row, std::size_t cell, Pace pace, bool is_only_path);
+  void put(PrefixGroup ids, std::size_t cell, const DuePath& path);
+  [[nodiscard]] bool has_stand_in(PrefixId id, RowId row, std::size_t cell, Reach least) const;
+  // Returns whether a dead path stays.
+  bool await_successor(PrefixGroup ids, RowId row, std::size_t cell, Pace pace, bool is_needed);
   void withdraw(PrefixGroup ids, std::size_t cell);
   [[nodiscard]] const Recipient& recipient() const { return bank_[position_of(slot_)]; }
 
