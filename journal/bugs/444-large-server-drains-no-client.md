@@ -15,4 +15,4 @@ Smaller routers keep their 3 s, since the manual has promised them a stop within
 
 **Cost:** Such a server's stop takes as long as its slowest client reads, up to about 65 s. It routes all the while, and a second signal still ends the wait.
 
-**Left:** Such a stop takes long turns, which is [bug 705](705-a-large-servers-walk-takes-long-turns.md).
+Such a stop also took long turns, which was [bug 705](705-a-large-servers-walk-takes-long-turns.md).

@@ -210,8 +210,7 @@ TEST_F(LargeServer, TellsEveryClientOfAStop) {
   EXPECT_EQ(drained_at_a_stop(false), std::vector<std::size_t>(lines.size() - 1, table_size));
 }
 
-// Open bug 705: the least step of a walk is 64 rows for every client.
-TEST_F(LargeServer, DISABLED_TellsThemInShortTurns) {
+TEST_F(LargeServer, TellsThemInShortTurns) {
   load(1);
   EXPECT_EQ(drained_at_a_stop(), std::vector<std::size_t>(lines.size() - 1, table_size));
 }
