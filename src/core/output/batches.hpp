@@ -12,19 +12,27 @@ namespace kestrel {
 // and most routes in one, where they share messages.
 inline constexpr std::size_t batch_ratio = 8;
 
-// Leaves the smallest first.
-template <typename Batch>
-void join_comparable(std::vector<Batch>& batches) {
+// Leaves the smallest first. `may_join` can keep two apart although their sizes are comparable.
+template <typename Batch, typename MayJoin>
+void join_comparable(std::vector<Batch>& batches, const MayJoin& may_join) {
   std::ranges::sort(batches, {}, &Batch::size);
-  for (std::size_t at = 1; at < batches.size();) {
-    if (batches[at].size >= batch_ratio * batches[at - 1].size) {
-      ++at;
+  for (auto small = batches.begin(); small != batches.end();) {
+    const auto large = std::find_if(small + 1, batches.end(), [&](const Batch& other) {
+      return other.size < batch_ratio * small->size && may_join(*small, other);
+    });
+    if (large == batches.end()) {
+      ++small;
       continue;
     }
-    batches[at].size += batches[at - 1].size;
-    batches[at].absorb(batches[at - 1]);
-    batches.erase(batches.begin() + static_cast<std::ptrdiff_t>(at - 1));
+    large->size += small->size;
+    large->absorb(*small);
+    small = batches.erase(small);
   }
+}
+
+template <typename Batch>
+void join_comparable(std::vector<Batch>& batches) {
+  join_comparable(batches, [](const Batch& /*one*/, const Batch& /*other*/) { return true; });
 }
 
 }  // namespace kestrel

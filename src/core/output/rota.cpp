@@ -7,6 +7,9 @@ namespace {
 
 // Further ones share their turns. A slow reader has no more rounds within a deadline anyway.
 constexpr std::size_t most_sources = 16;
+// A row may need an UPDATE of its own.
+constexpr std::size_t bytes_for_a_row = 48;
+constexpr std::size_t bytes_for_a_prefix = 4;
 
 }  // namespace
 
@@ -18,6 +21,7 @@ SlotMask Rota::Entry::pending() const {
 
 // The earlier routes have the earlier deadline, so their worklist goes on.
 void Rota::Batch::absorb(Batch& other) {
+  rows += other.rows;
   if (other.number < number) {
     std::swap(lane, other.lane);
     number = other.number;
@@ -34,7 +38,10 @@ void Rota::Entry::end_batch() {
     largest.absorb(batches.back());
     batches.pop_back();
   }
-  join_comparable(batches);
+  // How many rows will share an UPDATE is not known, so either measure may be the truer.
+  join_comparable(batches, [](const Batch& one, const Batch& other) {
+    return std::max(one.rows, other.rows) < batch_ratio * std::min(one.rows, other.rows);
+  });
 }
 
 void Rota::keep_open(std::size_t bytes) {
@@ -51,7 +58,7 @@ void Rota::shorten_worklists() {
   }
 }
 
-void Rota::mark(Slot source, RowId row, SlotMask recipients) {
+void Rota::mark(Slot source, RowId row, SlotMask recipients, unsigned prefixes) {
   std::size_t at = std::ranges::find(entries_, source, &Entry::source) - entries_.begin();
   if (at == most_sources) at = source % most_sources;
   if (at == entries_.size()) {
@@ -64,7 +71,8 @@ void Rota::mark(Slot source, RowId row, SlotMask recipients) {
     keep_open(open_bytes_);
   }
   entry.batches.back().lane->mark(row, recipients);
-  ++entry.batches.back().size;
+  entry.batches.back().size += bytes_for_a_row + bytes_for_a_prefix * prefixes;
+  ++entry.batches.back().rows;
 }
 
 void Rota::keep_only(SlotMask recipients) {

@@ -16,7 +16,7 @@ class Rota {
 
   void keep_open(std::size_t bytes);
   void shorten_worklists();
-  void mark(Slot source, RowId row, SlotMask recipients);
+  void mark(Slot source, RowId row, SlotMask recipients, unsigned prefixes);
   // Forgets all others, and the lanes that are then empty. It also ends the batches.
   void keep_only(SlotMask recipients);
 
@@ -34,8 +34,9 @@ class Rota {
  private:
   struct Batch {
     std::unique_ptr<Lane> lane;
-    std::uint64_t number = 0;      // in the order of their beginnings
-    std::size_t size = 0;          // in marks
+    std::uint64_t number = 0;  // in the order of their beginnings
+    std::size_t size = 0;      // about the bytes that it takes
+    std::size_t rows = 0;
     SlotMask have_had_a_turn = 0;  // in their present lap
 
     [[nodiscard]] SlotMask pending() const { return lane->pending(); }
