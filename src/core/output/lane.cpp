@@ -1,12 +1,16 @@
 #include "core/output/lane.hpp"
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
+#include <deque>
 #include <numeric>
 
 namespace kestrel {
 namespace {
 
-constexpr std::size_t bytes_for_a_row = 2 * (sizeof(std::uint64_t) + sizeof(RowId));
+using KeysInPieces = std::deque<std::uint64_t>;
+
+// A block takes twice that, as it grows by doubling and is sorted by way of a copy.
+constexpr std::size_t bytes_for_a_row = sizeof(std::uint64_t) + sizeof(RowId);
 constexpr std::size_t shortest_limit = 512;
 
 // By the bits from `lowest` on. It takes a third of the time of comparing.
@@ -25,6 +29,16 @@ void radix_sort(std::vector<std::uint64_t>& keys, unsigned lowest) {
   }
 }
 
+void sort_keys(std::vector<std::uint64_t>& keys, unsigned lowest) {
+  constexpr std::size_t few = 256;
+  keys.size() < few ? boost::sort::pdqsort_branchless(keys.begin(), keys.end())
+                    : radix_sort(keys, lowest);
+}
+
+void sort_keys(KeysInPieces& keys, unsigned /*lowest*/) {
+  boost::sort::pdqsort_branchless(keys.begin(), keys.end());
+}
+
 }  // namespace
 
 void Lane::remove_recipient(unsigned position) {
@@ -34,10 +48,13 @@ void Lane::remove_recipient(unsigned position) {
   std::erase_if(parties_, [](const Party& party) { return party.members == 0; });
 }
 
+void Lane::mark_rest(const Party& party, SlotMask recipients) {
+  for (std::size_t at = party.position; at < party.rows->size(); ++at)
+    mark((*party.rows)[at], recipients);
+}
+
 void Lane::absorb(const Lane& other) {
-  for (const Party& party : other.parties_) {
-    for (const RowId row : std::span{*party.rows}.subspan(party.position)) mark(row, party.members);
-  }
+  for (const Party& party : other.parties_) mark_rest(party, party.members);
   other.marked_tiles_.for_each([&](std::uint32_t index) {
     const Tile tile = other.tiles_[index];
     for (const unsigned at : SetBits{tile.rows})
@@ -48,8 +65,7 @@ void Lane::absorb(const Lane& other) {
 void Lane::start_again(SlotMask recipients) {
   if (recipients == 0) return;
   for (Party& party : parties_) {
-    for (const RowId row : std::span{*party.rows}.subspan(party.position))
-      mark(row, party.members & recipients);
+    mark_rest(party, party.members & recipients);
     party.members &= ~recipients;
   }
   std::erase_if(parties_, [](const Party& party) { return party.members == 0; });
@@ -95,22 +111,22 @@ void Lane::form_parties(SlotMask ready) {
   }
 }
 
-std::shared_ptr<const std::vector<RowId>> Lane::make_worklist(SlotMask recipients) {
-  auto rows = std::make_unique<std::vector<RowId>>(gather(recipients));
+std::shared_ptr<const Worklist> Lane::make_worklist(SlotMask recipients) {
+  auto rows = std::make_unique<Worklist>(gather(recipients));
   rows->shrink_to_fit();
-  sort(*rows);
+  rows->is_in_pieces() ? sort<KeysInPieces>(*rows) : sort<std::vector<std::uint64_t>>(*rows);
   table_.budget.add_worklist(rows->size() * sizeof(RowId));
-  return {rows.release(), [&budget = table_.budget](const std::vector<RowId>* ended) {
+  return {rows.release(), [&budget = table_.budget](const Worklist* ended) {
             budget.remove_worklist(ended->size() * sizeof(RowId));
-            std::default_delete<const std::vector<RowId>>{}(ended);
+            std::default_delete<const Worklist>{}(ended);
           }};
 }
 
 // It goes on where the last was cut, so that rows which keep changing starve no others.
-std::vector<RowId> Lane::gather(SlotMask recipients) {
-  const std::size_t limit =
-      std::max(shortest_limit, table_.budget.left_for_worklists() / bytes_for_a_row);
-  std::vector<RowId> rows;
+Worklist Lane::gather(SlotMask recipients) {
+  Worklist rows{table_.budget.splits_worklists()};
+  const std::size_t each = rows.is_in_pieces() ? bytes_for_a_row : 2 * bytes_for_a_row;
+  const std::size_t limit = std::max(shortest_limit, table_.budget.left_for_worklists() / each);
   const SlotMask others = marked_ &= ~recipients;
   std::uint32_t cut_at = 0;
   const auto take = [&](std::uint32_t index) {
@@ -134,8 +150,9 @@ std::vector<RowId> Lane::gather(SlotMask recipients) {
   return rows;
 }
 
-void Lane::sort(std::vector<RowId>& rows) const {
-  std::vector<std::uint64_t> keys(rows.size());
+template <typename Keys>
+void Lane::sort(Worklist& rows) const {
+  Keys keys(rows.size());
   const unsigned row_bits = std::bit_width(table_.rows.end());
   const unsigned page_bits =
       std::min<unsigned>(std::bit_width(table_.page_count()), 64 - offer_number_bits - row_bits);
@@ -148,11 +165,8 @@ void Lane::sort(std::vector<RowId>& rows) const {
     table_.rows.prefetch_groups(table_.rows[rows[std::min(at + lead / 4, rows.size() - 1)]]);
     keys[at] = sort_key(rows[at], page_bits) << row_bits | rows[at];
   }
-  constexpr std::size_t few = 256;
-  keys.size() < few ? boost::sort::pdqsort_branchless(keys.begin(), keys.end())
-                    : radix_sort(keys, row_bits);
-  std::ranges::transform(keys, rows.begin(),
-                         [=](std::uint64_t key) { return key & bit_run(0, row_bits); });
+  sort_keys(keys, row_bits);
+  for (std::size_t at = 0; at < rows.size(); ++at) rows[at] = keys[at] & bit_run(0, row_bits);
 }
 
 // Within a route, the order of the prefixes' ids is the one that a Kestrel reads fastest.

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "core/output/holdings.hpp"
+#include "core/output/worklist.hpp"
 #include "core/table/table.hpp"
 
 namespace kestrel {
@@ -49,8 +50,7 @@ class Lane {
     for (Party& party : parties_) {
       if ((party.members & ready) == 0) continue;
       if (const std::size_t end = next_stop(party, ready); end > party.position)
-        party.position +=
-            send(std::span{*party.rows}.first(end).subspan(party.position), party.members);
+        party.position += send(Stretch{*party.rows, party.position, end}, party.members);
       if (party.position == party.rows->size()) listed_ &= ~std::exchange(party.members, 0);
     }
     std::erase_if(parties_, [](const Party& party) { return party.members == 0; });
@@ -63,16 +63,18 @@ class Lane {
     bool operator==(const Tile&) const = default;
   };
   struct Party {
-    std::shared_ptr<const std::vector<RowId>> rows;
+    std::shared_ptr<const Worklist> rows;
     std::size_t position = 0;
     SlotMask members = 0;
   };
 
+  void mark_rest(const Party& party, SlotMask recipients);
   void form_parties(SlotMask ready);
   [[nodiscard]] std::size_t next_stop(const Party& party, SlotMask ready) const;
-  std::shared_ptr<const std::vector<RowId>> make_worklist(SlotMask recipients);
-  std::vector<RowId> gather(SlotMask recipients);
-  void sort(std::vector<RowId>& rows) const;
+  std::shared_ptr<const Worklist> make_worklist(SlotMask recipients);
+  Worklist gather(SlotMask recipients);
+  template <typename Keys>
+  void sort(Worklist& rows) const;
   [[nodiscard]] std::uint64_t sort_key(RowId row, unsigned page_bits) const;
 
   Table& table_;

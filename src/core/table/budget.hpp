@@ -47,7 +47,12 @@ class Budget {
   }
   // A worklist lasts as long as its slowest reader, so those in use are counted. They need no cap
   // like that of scratch, since they are made again, shorter, when routes want their room.
-  void allow_worklists(std::size_t bytes) { for_worklists_ = bytes; }
+  void allow_worklists(std::size_t bytes, bool only_in_pieces = false) {
+    for_worklists_ = bytes;
+    splits_worklists_ = only_in_pieces;
+  }
+  static constexpr std::size_t bytes_in_a_piece = 2048;
+  [[nodiscard]] bool splits_worklists() const { return splits_worklists_; }
   [[nodiscard]] bool are_worklists_too_long() const { return worklist_bytes_ / 2 > for_worklists_; }
   void add_worklist(std::size_t bytes) { worklist_bytes_ += bytes; }
   void remove_worklist(std::size_t bytes) { worklist_bytes_ -= bytes; }
@@ -89,6 +94,7 @@ class Budget {
   std::size_t scratch_bytes_ = SIZE_MAX;
   std::size_t for_worklists_ = SIZE_MAX;
   std::size_t worklist_bytes_ = 0;
+  bool splits_worklists_ = false;
   bool is_short_ = false;
   std::vector<std::size_t> debts_;  // by slot
   std::vector<Slot> refused_;

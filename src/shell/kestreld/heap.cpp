@@ -29,7 +29,21 @@ char* heap_end() { return static_cast<char*>(sbrk(0)); }
 // A limit counts what is merely reserved, so no one step may take much of the margin.
 std::int64_t largest_step() { return memory_margin() / 8; }
 
+// NOLINTNEXTLINE(cert-err58-cpp): it cannot throw
+const char* const heap_start = heap_end();
+
 }  // namespace
+
+// Each free block wastes less than one piece. Other threads' arenas serve none.
+std::size_t spare_heap_for_pieces(std::size_t bytes_in_a_piece) {
+  constexpr std::size_t overhead = 64;
+  const auto heap = mallinfo2();
+  const std::size_t of_others =
+      heap.arena - std::min<std::size_t>(heap.arena, heap_end() - heap_start);
+  const std::size_t useless =
+      heap.fsmblks + heap.ordblks * (bytes_in_a_piece + overhead) + of_others;
+  return heap.fordblks - std::min(heap.fordblks, useless);
+}
 
 void follow_memory_limits() {
   read_memory_limits();

@@ -12,6 +12,8 @@ void follow_memory_limits();
 
 // Before any other thread exists.
 void set_up_allocator();
+// What the routing thread can surely take in such pieces before the heap grows. Counting is slow.
+std::size_t spare_heap_for_pieces(std::size_t bytes_in_a_piece);
 
 // Sets the allocator up, and gives the system back what routes, lists or ROAs have left behind.
 // Only a large heap gets huge pages (journal/crowded-hosts.md).

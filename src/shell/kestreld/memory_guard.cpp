@@ -79,13 +79,33 @@ void MemoryGuard::measure(Storage storage) {
   Mapping::grow_sparingly(is_reserving_limited() || fresh < memory_limit() - margin);
   const auto at_least_zero = [](std::int64_t bytes) { return std::max<std::int64_t>(bytes, 0); };
   Budget& budget = storage.budget();
+  allow_worklists(budget, fresh, left);
   budget.set_last_room(at_least_zero(left + PromisedMemory::total() - margin / 16));
   budget.settle(at_least_zero(left - kept), owable(at_least_zero(margin - left), budget.owed()));
   last_owed_ = budget.owed();
   // Slow readers keep some of it, and heap that it has freed serves no array. Hence the cap.
   budget.allow_scratch(std::min(at_least_zero(fresh - margin) / 2, margin));
-  budget.allow_worklists(at_least_zero(fresh - margin) / 2);
   next_look_ = Clock::now() + std::clamp(pause, shortest_look_interval, longest_look_interval);
+}
+
+// Under a resource limit, a leak leaves little fresh memory for good, but much spare heap. Call
+// before the debts are settled.
+void MemoryGuard::allow_worklists(Budget& budget, std::int64_t fresh, std::int64_t left) {
+  const std::int64_t margin = memory_margin();
+  if (!is_reserving_limited()) {
+    in_gaps_ = 0;
+  } else if (Clock::now() >= next_count_of_gaps_) {
+    const Duration before = main_thread_worked();
+    in_gaps_ = static_cast<std::int64_t>(spare_heap_for_pieces(Budget::bytes_in_a_piece));
+    next_count_of_gaps_ =
+        Clock::now() + (main_thread_worked() - before) * time_for_each_count_of_spare;
+  } else {
+    in_gaps_ -= static_cast<std::int64_t>(budget.owed() - std::min(budget.owed(), last_owed_));
+  }
+  const std::int64_t in_a_block = std::max<std::int64_t>(fresh - margin, 0);
+  const std::int64_t in_pieces =
+      fresh >= margin ? in_gaps_ : std::min(fresh + in_gaps_, left) - margin;
+  budget.allow_worklists(std::max(in_a_block, in_pieces) / 2, in_pieces > in_a_block);
 }
 
 // The first part comes out of what is kept of the margin.
