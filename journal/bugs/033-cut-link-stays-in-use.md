@@ -22,4 +22,7 @@ The judge now looks five times a second while a window is closed and BFD is not 
 
 The cut is noticed after 1.9 to 2.3 s in 20 runs, where it took 4.9 s. `test_a_cut_behind_a_closed_window_is_noticed_as_soon_as_any` has lost its mark.
 
+**Why a threshold.** No invariant would do. A cut beyond our own link gives no signal, and a closed window lets no byte of ours ask for one. Unanswered window probes are the only evidence, and no number of them tells a cut from a run of losses for certain.
+Two is the least that forgives a single loss. The five looks a second decide nothing, and are needed since Linux reports no event for a failed probe.
+
 **Cost.** Two probes that are lost in a row make the link of a neighbor suspect, if it neither reads nor sends and has no working BFD. It took three or four before. This was not measured on a lossy link.

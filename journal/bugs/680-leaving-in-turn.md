@@ -15,6 +15,9 @@
 | A turn was 0.7 s on any link | It is at least three round trips | 240 gaps |
 | A route that was beaten again after a fallback was left at once, so only chance ended a flap | It stays, like one that has become worse | 75 s to rest |
 
+**Why a timer:** The order is an invariant, but the length of a turn cannot be one. The routers may be in different ASes, and standard BGP has no message that says "I am staying" or "I have heard". So a rival that stays looks the same as one whose news is still on its way.
+A turn of three round trips is a guess at how long news takes, and the cases under "Left" are those where it is too short.
+
 The last column counts the runs in which a bystander lost the route. There were 1,020 demotions, with 2 to 40 providers and round trips of 0.02 to 0.8 s, and 640 silences, at 2 to 8 routers.
 
 | | demotions with a gap | the longest flap | silences with a gap |

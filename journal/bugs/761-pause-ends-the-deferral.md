@@ -9,7 +9,7 @@
 **Fix:** A timer that blames a neighbor for a silence asks the socket first, as the hold timer always did. Bugs 762 and 763 are of the same kind.
 
 No socket can speak for a neighbor that has yet to connect, or for a host that was frozen whole. So these waits also run on the time that `FirstTables` has watched, in which a gap between two looks counts for 500 ms at most.
-That is a new threshold, and an error in it only lengthens a wait. The outer limits of 30, 60 and 100 s stay on the real clock, since the neighbors' timers do.
+That is a new threshold. No invariant would do, since nothing tells a process that it or its host was paused, and all that it sees is a late look. A threshold that is too low only lengthens a wait, and each pause can still use up 500 ms of one. The outer limits of 30, 60 and 100 s stay on the real clock, since the neighbors' timers do.
 
 **Test:** `tests/system/restarts/test_pause_ends_the_deferral.py`.
 
