@@ -14,7 +14,7 @@ constexpr std::uint32_t without_backups = count;
 constexpr std::uint32_t bystanders = 2 * count;
 
 struct GivingWay : testing::Test {
-  GivingWay() {
+  explicit GivingWay(Seconds first_hold_time = 9s) : stage{config(first_hold_time)} {
     offer(first, 1, with_backups, 1);
     offer(first, 1, without_backups, 1);
     offer(second, 2, with_backups, 2);
@@ -43,8 +43,7 @@ struct GivingWay : testing::Test {
   void run_for(Duration span, Duration wait) {
     for (const Instant end = stage.now + span; stage.now < end;) {
       stage.router.crowding().sample(waited += wait, stage.now);
-      for (const PlayedNeighbor* from : {&first, &second, &reader})
-        stage.send(from->line, MessageType::keepalive, {});
+      for (const PlayedNeighbor* from : talking) stage.send(from->line, MessageType::keepalive, {});
       stage.advance(wait == Duration{} ? 500ms : wait - 1ms);
     }
     reader.listen();
@@ -69,17 +68,19 @@ struct GivingWay : testing::Test {
     offer(second, 2, bystanders, 3);
   }
 
-  static Config config() {
+  static Config config(Seconds first_hold_time) {
     Config config = CatalogStage::usual_config();
     for (NeighborConfig& neighbor : config.neighbors) neighbor.session.hold_time = 9s;
+    config.neighbors.front().session.hold_time = first_hold_time;
     return config;
   }
 
-  ScriptedRouter stage{config()};
+  ScriptedRouter stage;
   catalogs::Library library;
   PlayedNeighbor first{stage, library, 0, stage.usual_open(0)};
   PlayedNeighbor second{stage, library, 1, stage.usual_open(1)};
   PlayedNeighbor reader{stage, library, 2, stage.usual_open(2)};
+  std::vector<const PlayedNeighbor*> talking{&first, &second, &reader};
   Duration waited{};
 };
 
@@ -110,6 +111,20 @@ TEST_F(GivingWay, WithdrawsTheFailoversThatALateReaderHasNoTimeFor) {
   EXPECT_EQ(stage.router.output().last_resort_withdrawals(), count);
   run_for(1s, {});
   EXPECT_EQ(with_path(with_backups, 2, 2), count);
+}
+
+struct GivingWayWithoutAHoldTime : GivingWay {
+  GivingWayWithoutAHoldTime() : GivingWay{0s} {}
+};
+
+TEST_F(GivingWayWithoutAHoldTime, ReplacesTheRoutesOfASourceThatWasLongSilent) {
+  std::erase(talking, &first);
+  run_for(20s, {});
+  ASSERT_EQ(with_path(with_backups, 1, 1), count);
+  fail_while_overloaded();
+  run_for(2s, 450ms);
+  EXPECT_EQ(with_path(with_backups, 2, 2), count);
+  EXPECT_EQ(stage.router.output().last_resort_withdrawals(), 0);
 }
 
 TEST_F(GivingWay, TakesMoreBadNewsThanGood) {
