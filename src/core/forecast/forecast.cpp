@@ -25,6 +25,15 @@ std::optional<Route> installed_for(const Forecast::Sample& sample) {
   return sample.live ? sample.live->installed() : std::nullopt;
 }
 
+constexpr const char* refusal_unknown =
+    "whether prefixes that the kernel now refuses will be advertised once their routes change";
+
+// While the kernel refuses the installed route, only a route server's clients get any.
+std::optional<Slot> refused_source(const Forecast::Sample& sample) {
+  if (!sample.live || !sample.live->is_refused_by_kernel()) return std::nullopt;
+  return installed_for(sample).transform(&Route::slot);
+}
+
 unsigned multipath_of(const Config& config) { return config.fib ? config.fib->multipath : 1; }
 
 Family family_of(const Forecast::Sample& sample) {
@@ -387,6 +396,7 @@ void Forecast::count_move(const Sample& sample, PrefixMask prefixes, const Intak
     if (to && sample.live) count_sharing(*sample.live, prefixes, *to);
     return;
   }
+  if (to && refused_source(sample)) unknowns_.insert(refusal_unknown);
   routes_.count(from.has_value(), to.has_value(), true, prefixes);
   for (const unsigned place : SetBits{prefixes}) on_move_(sample.prefixes[place], from, to);
 }
@@ -419,6 +429,7 @@ void Forecast::count_kernel_routes(const Sample& sample, PrefixMask prefixes,
   };
   const PrefixMask before = taken(before_, install_before_);
   const PrefixMask after = taken(after_, install_after_);
+  if (after != before && refused_source(sample)) unknowns_.insert(refusal_unknown);
   kernel_routes_.gained += count_bits(after & ~before);
   kernel_routes_.lost += count_bits(before & ~after);
 }
@@ -513,9 +524,7 @@ bool Forecast::would_send(const RankedRoutes& routes, const Recipients& bank, un
   const bool takes_second_choices = (bank.clients() & bit(position)) != 0;
   return std::ranges::any_of(
       routes.ids() | std::views::take(takes_second_choices ? routes.ids().size() : 1),
-      [&](OfferId id) {
-        return would_send(routes.table(), id, bank, position, sample, alike, sent);
-      });
+      [&](OfferId id) { return would_send(routes, id, bank, position, sample, alike, sent); });
 }
 
 void Forecast::add_other_offers(const Sample& sample) {
@@ -544,8 +553,7 @@ std::vector<Attributes> Forecast::paths_sent(const RankedRoutes& routes, const R
     DuePath path;
     path.offer = ids[column];
     const auto is_new = [&] { return std::ranges::count(paths, path.route.attributes()) == 0; };
-    if (!would_send(routes.table(), path.offer, bank, position, sample, alike, path.route) ||
-        !is_new())
+    if (!would_send(routes, path.offer, bank, position, sample, alike, path.route) || !is_new())
       return false;
     const auto ceiling = rank.ceiling_of(path, due, attributes_);
     if (!ceiling) return false;
@@ -561,11 +569,16 @@ std::vector<Attributes> Forecast::paths_sent(const RankedRoutes& routes, const R
   return paths;
 }
 
-bool Forecast::would_send(const Table& table, OfferId id, const Recipients& bank, unsigned position,
-                          const Sample& sample, PrefixMask& alike, ExportedRoute& sent) {
+bool Forecast::would_send(const RankedRoutes& routes, OfferId id, const Recipients& bank,
+                          unsigned position, const Sample& sample, PrefixMask& alike,
+                          ExportedRoute& sent) {
+  const Table& table = routes.table();
   const Family family = family_of(sample);
   if ((bank.audience(table, id, family) & bit(position)) == 0) return false;
   const Assessment assessment = table.offers[id].assessment();
+  if (!assessment.is_served &&
+      refused_source(sample) == table.offers.source_of(routes.ids().front()))
+    return false;
   const auto is_reserved = [&](unsigned place) {
     return router_.kernel()->is_reserved(sample.prefixes[place]);
   };

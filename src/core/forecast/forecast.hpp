@@ -108,7 +108,7 @@ class Forecast {
   void add_other_offers(const Sample& sample);
   std::vector<Attributes> paths_sent(const RankedRoutes& routes, const Recipients& bank,
                                      unsigned position, const Sample& sample, PrefixMask& alike);
-  bool would_send(const Table& table, OfferId id, const Recipients& bank, unsigned position,
+  bool would_send(const RankedRoutes& routes, OfferId id, const Recipients& bank, unsigned position,
                   const Sample& sample, PrefixMask& alike, ExportedRoute& sent);
   bool would_send(const RankedRoutes& routes, const Recipients& bank, unsigned position,
                   const Sample& sample, PrefixMask& alike, ExportedRoute& sent);
