@@ -24,10 +24,14 @@ void ChangeLog::set_budget(std::size_t bytes) {
   forget_surplus();
 }
 
-void ChangeLog::clear(Instant now) {
+void ChangeLog::trim_to(std::size_t bytes) {
   const std::size_t budget = budget_;
-  set_budget(0);
+  set_budget(bytes);
   set_budget(budget);
+}
+
+void ChangeLog::clear(Instant now) {
+  trim_to(0);
   horizon_ = now;
   bytes_this_second_ = 0;
 }

@@ -69,6 +69,8 @@ class ChangeLog {
   };
 
   void set_budget(std::size_t bytes);
+  // Forgets the oldest events beyond that size. The budget stays.
+  void trim_to(std::size_t bytes);
   // What happened until now is unknown.
   void clear(Instant now);
   // Its first group must be added next. The reference is valid while the log holds() its id.

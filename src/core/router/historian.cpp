@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration longest_event = Seconds{1};
 constexpr std::size_t longest_path = 64;
+constexpr std::size_t bytes_kept_in_a_shortage = 128 << 10;  // as without [fib]
 
 bool is_loss(Cause cause) { return cause == Cause::session_lost || cause == Cause::link_suspect; }
 
@@ -19,6 +20,8 @@ Historian::Historian(Router& router) : router_{router}, rib_{router.rib()} {
   router.add_observer(*this);
   router.rib().call_before_freeing([this](PrefixGroup group) { ids_freed(group); });
 }
+
+void Historian::give_back_memory() { log_.trim_to(bytes_kept_in_a_shortage); }
 
 void Historian::neighbors_changed() { log_.set_budget(router_.config().history_bytes); }
 

@@ -24,6 +24,7 @@ class Historian : private TableObserver, private NeighborObserver {
 
   [[nodiscard]] const ChangeLog& log() const { return log_; }
   void start_afresh(Instant now) { log_.clear(now); }
+  void give_back_memory();
 
  private:
   struct Key {

@@ -79,6 +79,7 @@ class Router {
   }
   [[nodiscard]] const ChangeLog& change_log() const { return historian_.log(); }
   void clear_history() { historian_.start_afresh(now_); }
+  void shorten_history() { historian_.give_back_memory(); }
   [[nodiscard]] const ImportProfile& import_profile(Slot slot) const {
     return parts_.rib.import_profile(slot);
   }

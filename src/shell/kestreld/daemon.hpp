@@ -6,6 +6,7 @@
 #include "shell/control/commands.hpp"
 #include "shell/control/socket/server.hpp"
 #include "shell/io/event_loop.hpp"
+#include "shell/io/expendable.hpp"
 #include "shell/kestreld/bfd_link.hpp"
 #include "shell/kestreld/discovery.hpp"
 #include "shell/kestreld/heap.hpp"
@@ -78,6 +79,7 @@ class Daemon {
   Discovery discovery_{loop_, router_, view_};
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); },
                           [this] { return router_.output().is_applying_roas(); }};
+  Expendable history_{[this] { router_.shorten_history(); }};
   Listeners listeners_;
   Reloader reloader_;
   monitor::Monitors monitors_{loop_, router_, std::bind_front(&Daemon::metrics, this)};
