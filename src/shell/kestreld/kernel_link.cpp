@@ -316,17 +316,21 @@ void KernelLink::tag_links(KernelBatch& batch) {
   std::set<LinkKey> present;
   for (const Interface& link : view_.links() | std::views::values)
     present.insert(key_of_link(link.name));
+  const auto request = [&](NexthopRequest::Action action, LinkKey link) {
+    batch.nexthops.push_back({.action = action,
+                              .id = kernel::link_tag_of(config.fib.value(), link),
+                              .is_inherited = action == NexthopRequest::Action::remove});
+  };
   std::erase_if(used_links_, [&](LinkKey link) {
     if (present.contains(link)) return false;
-    batch.nexthops.push_back({.action = NexthopRequest::Action::remove,
-                              .id = kernel::link_tag_of(config.fib.value(), link),
-                              .is_inherited = true});
+    request(NexthopRequest::Action::remove, link);
     return true;
   });
   for (const LinkKey link : std::exchange(untagged_links_, {})) {
     if (!present.contains(link)) continue;
-    batch.nexthops.push_back(
-        {NexthopRequest::Action::set_gateway, kernel::link_tag_of(config.fib.value(), link)});
+    // The writer brings back no object that went behind its back, as tags do for `install`.
+    request(NexthopRequest::Action::remove, link);
+    request(NexthopRequest::Action::set_gateway, link);
   }
 }
 

@@ -18,7 +18,7 @@ PREFIX = "11.0.0.0/24"
 
 def seconds_of_black_hole(network: Network, flaps: bool, runs_meanwhile: bool = False,
                           own: tuple[str, ...] = (), has_second_link: bool = False,
-                          fib: str = "") -> float:
+                          fib: str = "", had_install: bool = False) -> float:
     router = Kestrel(network, 64500, graceful_restart=True, originate=list(own))
     router.more_config = "[fib]\n" + fib
     customer = Kestrel(network, 64501, graceful_restart=True)
@@ -42,6 +42,13 @@ def seconds_of_black_hole(network: Network, flaps: bool, runs_meanwhile: bool = 
         third.connect(router)
         third.announce(OTHER, more=via(cable.far.ipv4))
         paths[OTHER] = (64500, 64505)
+    if had_install:
+        rules = f'install = [{{ if.prefix = ["{PREFIX}"], then = "reject" }}]'
+        for keys, is_installed in ("", True), (rules, False), ("", True):
+            router.more_config = "[fib]\n" + keys
+            router.reload()
+            wait_equal(lambda: PREFIX in kernel_prefixes(router.host), is_installed)
+            router.wait_settled()
     wait_equal(customer.routes, paths | {PREFIX: (64500, 64502)})
     router.wait_settled()
 
@@ -79,6 +86,10 @@ def test_after_a_run_that_reached_no_neighbor(network: Network) -> None:
 def test_if_only_some_routes_were_lost(network: Network) -> None:
     seconds = seconds_of_black_hole(network, flaps=True, own=("203.0.113.0/24",))
     assert seconds < 3
+
+
+def test_after_install_rules_have_come_and_gone(network: Network) -> None:
+    assert seconds_of_black_hole(network, flaps=True, own=("203.0.113.0/24",), had_install=True) < 3
 
 
 @known_bug("bug 502, while End-of-RIB would withdraw routes that work")
