@@ -365,13 +365,24 @@ void PathSender::send(PrefixGroup ids, RowId row, std::span<const DuePath> due, 
       if (await_successor(ids, row, cells[rank], pace, needs_a_path)) needs_a_path = false;
     }
   }
-  for (std::size_t cell = 0; cell < held_.cells_of(first); ++cell) {
+  // In a swap, other prefixes are about to take the room, so no more paths stay than are due.
+  const std::size_t most = may_add_from(queue) ? SIZE_MAX : due.size();
+  drop_surplus(ids, row, {cells.data(), cells.size()}, pace, awaits_all ? most : 0);
+}
+
+// Paths in other cells than these stay if they work, until the prefixes have `most`.
+void PathSender::drop_surplus(PrefixGroup ids, RowId row, std::span<const std::size_t> cells,
+                              Pace pace, std::size_t most) {
+  const auto is_held = [&](std::size_t cell) { return !held_.at(first_of(ids), cell).is_empty(); };
+  auto count = static_cast<std::size_t>(std::ranges::count_if(cells, is_held));
+  for (std::size_t cell = 0; cell < held_.cells_of(first_of(ids)); ++cell) {
     if (std::ranges::count(cells, cell) != 0) continue;
-    if (awaits_all) {
+    if (count < most) {
       await_successor(ids, row, cell, pace, false);
     } else {
       withdraw(ids, cell);
     }
+    if (is_held(cell)) ++count;
   }
 }
 

@@ -98,6 +98,8 @@ class PathSender {
   [[nodiscard]] Pace pace_of(RowId row, Waits::Verdict verdict) const;
   void send(PrefixGroup ids, RowId row, std::span<const DuePath> due, Pace pace, Queue queue,
             Outcome& outcome);
+  void drop_surplus(PrefixGroup ids, RowId row, std::span<const std::size_t> cells, Pace pace,
+                    std::size_t most);
   void put(PrefixGroup ids, std::size_t cell, const DuePath& path);
   [[nodiscard]] bool has_stand_in(PrefixId id, RowId row, std::size_t cell, Reach least) const;
   // Returns whether a dead path stays.

@@ -7,6 +7,9 @@ namespace kestrel {
 // Divides the rows that stay into laps, so that one can wait for some stays and not for all.
 class StayLaps : private RowFollower {
  public:
+  // To outlast the stays of this moment: the lap under way, and a whole one.
+  static constexpr std::uint8_t laps_to_wait = 2;
+
   StayLaps(Table& table, const Holds& holds) : holds_{holds} { table.rows.add_follower(*this); }
 
   void add(RowId row) { newer_.add(row); }
