@@ -23,7 +23,7 @@ The tests are `test_stale_link_tag_ends_the_wait.py` and `test_routes_that_insta
 The same model found that each deleted link left its tag for good. Those now go when the next link is tagged.
 
 **A link that is deleted and made again** has a new index, so its neighbors were still awaited. A tag's number is now a hash of the link's name. `test_remade_link_is_called_preserved.py` shows it, and counts the tags.
-A link that returns under another name is still awaited. So is each link in the first restart from 0b9a948f, whose tags go by the index, unless no link has a route left.
+A link that returns under another name is still awaited. No release had tags by the index. An upgrade, a graceful restart and a crash from 0b9a948f, which has no link tags, were each followed by a remade link, and passed.
 Two names share a number once in a million pairs. A link that never had a gateway may then pass for a lost one.
 
 **Two more attempts** were built and run on real daemons ([the patch](../experiments/guesses-about-the-host.patch)). Each passes its marked test, and withdraws routes that work, so neither was kept. The times are from one run each.
