@@ -8,6 +8,6 @@
 
 **Fix:** The configuration's reader refuses both, so `plan` and a reload do too.
 
-**Test:** Two cases in `tests/unit/config_file/load_test.cpp`.
+**Test:** Two cases in `tests/unit/config_file/load_test.cpp`. Both fail when the fix is taken out.
 
 **Cost:** None is known.

@@ -31,7 +31,7 @@ These were found by reading. Each gives an early withdrawal, and never a late on
 
 - An upgrade handed over one deadline for a row. That is [bug 791](791-upgrade-gives-all-holders-one-deadline.md), and fixed.
 - Near a memory limit further rows get no cohorts, which is [bug 792](792-one-deadline-near-a-memory-limit.md).
-- ADD-PATH neighbors have the row's deadline. `test_a_further_path_has_a_deadline_of_its_own` is marked for that, as bug 703. No fix was built. It needs a time for each held path, where a cell has no room.
+- ADD-PATH neighbors have the row's deadline. That is [bug 703](703-add-path-neighbors-paths-share-a-deadline.md).
 
 A third, a slow reader's beaten route, is [bug 702](702-beaten-routes-time-runs-early.md), and fixed.
 
