@@ -17,9 +17,6 @@ struct SavedSource {
   std::function<config::RpkiRecords()> list;  // valid until the feed's loop runs again
 };
 
-// Null if they have no records.
-std::shared_ptr<const RoaTable> table_of(std::span<const SavedSource> sources);
-
 // Keeps one RoaTable of all that the caches say. A file counts as one more cache. Sorting and
 // indexing run on a thread that lives only as long as they take, so the loop is never held up.
 class RoaFeed {
@@ -53,6 +50,8 @@ class RoaFeed {
   [[nodiscard]] std::vector<SavedSource> save() const;
   // In place of the first configure().
   void take_over(const Config& config, std::span<const SavedSource> sources);
+  // The part of that which takes memory, and opens nothing. Null if they have no records.
+  std::shared_ptr<const RoaTable> load(const Config& config, std::span<const SavedSource> sources);
 
  private:
   using Records = std::shared_ptr<std::vector<Roa>>;

@@ -5,6 +5,7 @@
 #include "shell/rpki/roa_feed.hpp"
 
 namespace kestrel::rpki {
+namespace {
 
 std::shared_ptr<const RoaTable> table_of(std::span<const SavedSource> sources) {
   std::vector<Roa> roas;
@@ -17,6 +18,8 @@ std::shared_ptr<const RoaTable> table_of(std::span<const SavedSource> sources) {
   if (roas.empty() && aspas.empty()) return nullptr;
   return RoaTable{roas}.with(std::make_shared<const AspaTable>(aspas));
 }
+
+}  // namespace
 
 bool RoaFeed::can_be_saved() const {
   return is_at_rest() && !lost_a_cache_ &&
@@ -41,7 +44,8 @@ std::vector<SavedSource> RoaFeed::save() const {
   return saved;
 }
 
-void RoaFeed::take_over(const Config& config, std::span<const SavedSource> sources) {
+std::shared_ptr<const RoaTable> RoaFeed::load(const Config& config,
+                                              std::span<const SavedSource> sources) {
   for (const SavedSource& source : sources) {
     Cache& cache = caches_[source.server];
     const auto records = std::make_shared<const config::RpkiRecords>(source.list());
@@ -54,7 +58,11 @@ void RoaFeed::take_over(const Config& config, std::span<const SavedSource> sourc
     if (config.rpki_file && source.server == Server{config.rpki_file->path()})
       config.rpki_file->take_over(cache.dated = records);
   }
-  table_ = table_of(sources);
+  return table_ = table_of(sources);
+}
+
+void RoaFeed::take_over(const Config& config, std::span<const SavedSource> sources) {
+  load(config, sources);
   publish_(configure(config));
   for (const SavedSource& source : sources)
     caches_.at(source.server).connection->set_expiry(source.expiry);

@@ -44,6 +44,7 @@ auto last_change_of(const FileDescriptor& file) {
 
 // The rehearsal needs a second table and the state, and the next program a copy of each descriptor.
 void check_resources(const State& state) {
+  read_memory_limits();  // an idle daemon's may be old
   const MemoryUse use = memory_use();
   const auto needed = static_cast<std::int64_t>(2 * use.resident);
   if (memory_left(use) - memory_margin() < needed)

@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
 
 #include "shell/config_file/text_file.hpp"
+#include "shell/io/memory.hpp"
 #include "shell/io/system_error.hpp"
 #include "shell/upgrade/process.hpp"
 
@@ -30,10 +32,21 @@ void say(int descriptor, std::string_view text) {
   std::ignore = write(descriptor, text.data(), text.size());
 }
 
+// A resource limit applies to each process by itself. But a takeover needs more than its rehearsal,
+// for threads, buffers and the kernel's table. That is at most what the running daemon has now.
+void lower_memory_limits(std::size_t bytes) {
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    rlimit limit{};
+    if (getrlimit(resource, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) continue;
+    limit.rlim_cur -= std::min<rlim_t>(bytes, limit.rlim_cur - 1);  // Linux may ignore a limit of 0
+    setrlimit(resource, &limit);
+  }
+}
+
 // Its output is the time that saving took, and then any text. No other thread has come along, so it
 // must take no lock of theirs, as the log would.
 [[noreturn]] void act_as_child(int output, int program, Router& router, const State& state,
-                               Instant began) {
+                               Instant began, std::size_t bytes_to_spare) {
   constexpr int its_program = STDERR_FILENO + 1;
   setpgid(0, 0);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -51,7 +64,9 @@ void say(int descriptor, std::string_view text) {
   const Duration saving = Clock::now() - began;
   std::ignore = write(STDOUT_FILENO, &saving, sizeof(saving));
   if (failure.empty()) {
-    fexecve(its_program, StringList{{state.program, "--rehearse"}}.get(), environ);
+    const StringList arguments{{state.program, "--rehearse"}};
+    lower_memory_limits(bytes_to_spare);
+    fexecve(its_program, arguments.get(), environ);
     failure = "it cannot be run: " + error_text();
   }
   say(STDOUT_FILENO, failure);
@@ -74,8 +89,9 @@ Rehearsal::Rehearsal(int program, Router& router, const State& state) {
   checked(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "pipe");
   output_ = FileDescriptor{ends[0]};
   const FileDescriptor its_end{ends[1]};
+  const std::size_t bytes_to_spare = memory_use().data + memory_margin();
   child_ = checked(fork(), "fork");  // NOLINT(cppcoreguidelines-prefer-member-initializer)
-  if (child_ == 0) act_as_child(its_end.get(), program, router, state, began_);
+  if (child_ == 0) act_as_child(its_end.get(), program, router, state, began_, bytes_to_spare);
 }
 
 Rehearsal::~Rehearsal() {
@@ -108,7 +124,9 @@ void rehearse(int state_file) {
   AbsentHost host;
   Router router{load_config_from(*settings.files, settings.path), host, std::random_device{}(),
                 Clock::now()};
-  router.set_roas(rpki::table_of(state.rpki));
+  EventLoop loop;
+  rpki::RoaFeed feed{loop, {}, {}};
+  router.set_roas(feed.load(router.config(), state.rpki));
   reader.load_router(router, {});
   say(STDOUT_FILENO, fmt::format("{}, with {} routes\n", success, router.route_count()));
 }
