@@ -18,7 +18,7 @@
 
 **Cause:** The spare border held its backup against the preference with which the route in use arrived. The main border never hears of that preference.
 
-**Fix:** A reflected route's preference counts for no more than its border gives it without any reflector: the default, which is 300 for a customer's route and at least 100 for any other, or what we give our own route if that is less. A backup that would win at that preference goes out one below it.
+**Fix:** A reflected route's preference counts for no more than its border gives it without any reflector: what we give our own route, and at most a provider's default of 100 unless it is a customer's. A backup that would win at that preference goes out one below it.
 
 That is an assumption about another router's rules, since no UPDATE says what the preference was before a reflector changed it. It can only lower a backup, which brings the AS closer to one that sends none.
 
@@ -30,11 +30,13 @@ A provider heard the same with and without the fix when the main border was drai
 **Cost:** Behind a reflector, more backups are lowered: those that lose by their preference alone, and all peers' routes that back up a route which is no customer's. Each is sent again when it becomes the best route.
 In a failover, a provider's route may therefore stand in for a peer's during one round trip. A customer's backup of a customer's route stays ahead of peers' routes. The time was not measured.
 
+**A wrong guess:** At first a customer's route counted for at most its default of 300. A model testing the fix gave customers 400 and peers 300. The backup then went out at 299, and a failover withdrew all 200 prefixes from the provider.
+
 | considered on paper | why not |
 | --- | --- |
 | send every backup of a reflected route with the lowest preference | a peer's route would then beat a customer's backup, so providers would get a withdrawal in each failover |
 | lower the backup for a reflector that offers us nothing | the backup then depends on a choice that depends on the backup, and an export rule at the reflector makes that oscillate |
 | mark backups with a community | every backup is sent again in a failover, and older Kestrels would pass the mark to other ASes |
 
-**Still open:** If the main border's own rule ranks its route below both the default and the spare's, while one reflector's rule ranks it first, the loop remains. Those are rules that make two borders each prefer the other's routes, of which the manual warns.
+**Still open:** If the borders' own rules rank the main border's route below the spare's, while one reflector's rule ranks it first, the loop can remain. Those are rules that make two borders each prefer the other's routes, of which the manual warns.
 `test_a_rule_that_contradicts_the_borders` is marked. The spare border gets the same UPDATE as if the main border had set the higher preference itself, so only the first row above would end it.

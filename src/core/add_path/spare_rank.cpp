@@ -24,11 +24,11 @@ std::optional<std::uint32_t> behind_its_like(const DuePath& path,
 }
 
 // A reflector's rule may have raised a route's preference, and its border does not hear of that.
-// Unless a rule of its own says otherwise, that border gives it what we give ours, or the default.
+// Unless a rule of its own says otherwise, that border gives it what we give ours, or a provider's
+// default. A customer's backup must stay ahead of peers' routes, whatever numbers the AS uses.
 std::uint32_t least_at_its_border(Assessment reflected, Assessment ours) {
-  const std::uint32_t usual =
-      default_preference(reflected.reach == Reach::everyone ? customer : provider);
-  return std::clamp<std::uint32_t>(ours.preference, 1, usual);  // nothing can go below 0
+  const std::uint32_t alike = std::max<std::uint32_t>(ours.preference, 1);  // none is below 0
+  return reflected.reach == Reach::everyone ? alike : std::min(alike, default_preference(provider));
 }
 
 }  // namespace

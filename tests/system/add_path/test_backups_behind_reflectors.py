@@ -88,10 +88,13 @@ def test_a_rule_that_contradicts_the_borders(network: Network) -> None:
         assert gateways != [cluster.spare.address, cluster.main.address]
 
 
-def test_a_customers_backup_stays_ahead_of_a_peers_route(network: Network) -> None:
+@pytest.mark.parametrize("customers, peers", [(300, 200), (400, 300)])
+def test_a_customers_backup_stays_ahead_of_a_peers_route(network: Network, customers: int,
+                                                         peers: int) -> None:
     """The provider would otherwise get a withdrawal when the main link fails."""
-    cluster = Cluster(network, ("customer", 350), ("customer", None), add_path=True)
-    peer = Speaker(network, 64503).attach(cluster.main, "peer")
+    cluster = Cluster(network, ("customer", customers + 50), ("customer", customers), add_path=True)
+    cluster.main.more_config += f"[[policy.peers]]\nset_preference = {peers}\n"
+    peer = Speaker(network, 64503).attach(cluster.main, "peer", **{"import": "peers"})
     provider = Speaker(network, 64504).attach(cluster.main, "provider")
     cluster.start()
     for speaker in (peer, provider):
@@ -101,7 +104,7 @@ def test_a_customers_backup_stays_ahead_of_a_peers_route(network: Network) -> No
     wait_equal(provider.routes, {PREFIX: (64500, 64501, 64510, 64511)})
     wait_equal(lambda: sorted(route["preference"]
                               for route in cluster.main.query("show", "route", PREFIX)),
-               [200, 299, 299, 350])
+               [peers, customers - 1, customers - 1, customers + 50])
 
     cluster.exits[0].withdraw(PREFIX)
     wait_equal(provider.routes, {PREFIX: (64500, 64502, 64511)})
