@@ -109,7 +109,12 @@ PrefixListSizes take_in_includes(toml::table& root, std::size_t room,
       sizes["the included file " + list_key(path)] = merge(root, parse_toml(text, path));
     }
   }
-  if (draft) merge(root, parse_toml(TextFile{draft->file}.read_all(room), draft->file));
+  if (draft) {
+    // Relative paths start at the folder of the name under which it is parsed.
+    const bool is_beside = is_replaced(draft->file.parent_path() / draft->replaced.filename());
+    merge(root, parse_toml(TextFile{draft->file}.read_all(room),
+                           is_beside ? draft->file : draft->replaced));
+  }
   return sizes;
 }
 

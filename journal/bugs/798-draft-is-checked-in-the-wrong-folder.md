@@ -1,0 +1,13 @@
+# `--check --draft` judged a draft by the lists in its own folder
+
+**Found by.** A model testing the operator's tools.
+
+**How it showed.** A draft in another folder passed, and failed once it was in place.
+
+**Cause.** Relative paths start at the folder of the file that names them, and the draft was parsed under its own name.
+
+**Fix.** A draft from another folder is parsed under the name of the file that it is to replace.
+
+**Test.** `tests/system/operations/test_draft_is_checked_in_the_wrong_folder.py`, which failed before.
+
+**Cost.** Errors in such a draft name that file, with the draft's line numbers.
