@@ -35,7 +35,8 @@ std::uint64_t rules_of(const ImportProfile& profile) {
 
 class ImportGrowth {
  public:
-  ImportGrowth(const Router& router, const Config& candidate);
+  ImportGrowth(const Router& router, const Config& candidate,
+               const std::shared_ptr<const RoaTable>& roas);
 
   [[nodiscard]] std::int64_t bytes() const;
 
@@ -49,10 +50,11 @@ class ImportGrowth {
   std::size_t offers_ = 0;
 };
 
-ImportGrowth::ImportGrowth(const Router& router, const Config& candidate)
+ImportGrowth::ImportGrowth(const Router& router, const Config& candidate,
+                           const std::shared_ptr<const RoaTable>& roas)
     : table_{router.rib().table()}, profiles_(table_.sources.size()) {
   RouterSettings settings{.config = {std::shared_ptr<void>{}, &candidate},
-                          .roas = router.settings().roas,
+                          .roas = roas ? roas : router.settings().roas,
                           .meds = router.settings().meds};
   for (const SessionFate& fate : session_fates(router, candidate)) {
     if (fate.kind != SessionFate::Kind::kept || !fate.successor || !fate.neighbor->is_established())
@@ -123,8 +125,9 @@ std::size_t ImportGrowth::bytes_for_split(PrefixGroup ids, RowId row) const {
 
 }  // namespace
 
-std::int64_t import_growth(const Router& router, const Config& candidate) {
-  return ImportGrowth{router, candidate}.bytes();
+std::int64_t import_growth(const Router& router, const Config& candidate,
+                           const std::shared_ptr<const RoaTable>& roas) {
+  return ImportGrowth{router, candidate, roas}.bytes();
 }
 
 }  // namespace kestrel

@@ -2,19 +2,22 @@
 
 #include "core/add_path/held_paths.hpp"
 #include "core/forecast/import_growth.hpp"
+#include "core/forecast/path_growth.hpp"
 #include "shell/io/memory.hpp"
 
 namespace kestrel {
 namespace {
 
 // Nothing if even the sample does not fit. Far from the limit, its pass over the table is spared.
-std::optional<std::int64_t> growth_that_matters(const Router& router, const Config& config) {
+std::optional<std::int64_t> growth_that_matters(
+    const Router& router, const Config& config,
+    const std::shared_ptr<const RoaTable>& new_roas = {}) {
   constexpr std::size_t ample_for_a_route = 1024;
   std::size_t ample = 0;
   for (const auto& neighbor : router.neighbors()) ample += neighbor->received() * ample_for_a_route;
   if (ample == 0 || std::cmp_greater(memory_left(memory_use()) - memory_margin(), ample)) return 0;
   std::optional<std::int64_t> bytes;
-  run_if_memory_allows([&] { bytes = import_growth(router, config); });
+  run_if_memory_allows([&] { bytes = import_growth(router, config, new_roas); });
   return bytes;
 }
 
@@ -31,6 +34,25 @@ std::int64_t bytes_for_new_backups(const Router& router, const Config& config) {
   }
   constexpr std::int64_t bytes_for_a_page = (page_size * sizeof(Cell)) + 128;
   return sessions * bytes_for_a_page * static_cast<std::int64_t>(router.selection().page_count());
+}
+
+// So does one with ADD-PATH or backups that is to get more. Far from the limit, no sample is taken.
+std::int64_t bytes_for_more_paths(const Router& router, const Config& config,
+                                  const std::shared_ptr<const RoaTable>& new_roas) {
+  constexpr std::size_t bytes_for_a_path = sizeof(Cell) + 2;
+  std::size_t senders = 0;
+  std::size_t routes = router.route_count();
+  for (const auto& neighbor : router.neighbors()) {
+    senders += router.path_sender(neighbor->slot()) != nullptr ? 1 : 0;
+    routes += neighbor->received();
+  }
+  const std::size_t most = senders * routes * bytes_for_a_path;
+  if (most == 0 || router.has_dead_routes() ||
+      std::cmp_greater(memory_left(memory_use()) - memory_margin(), most))
+    return 0;
+  std::size_t paths = 0;  // also if the sample does not fit, as this reload may mend the shortage
+  run_if_memory_allows([&] { paths = path_growth(router, config, new_roas); });
+  return static_cast<std::int64_t>(paths * bytes_for_a_path);
 }
 
 // A reload copies its settings into a growing vector, and indexes it in several ways.
@@ -61,11 +83,13 @@ std::size_t bytes_freed_by_removed_neighbors(const Router& router, const Config&
   return (running - std::min(running, kept)) * bytes_for_a_neighbor;
 }
 
-bool has_room_for_neighbors(const Router& router, const Config& config) {
-  const std::optional<std::int64_t> for_rules = growth_that_matters(router, config);
+bool has_room_for_neighbors(const Router& router, const Config& config,
+                            const std::shared_ptr<const RoaTable>& new_roas) {
+  const std::optional<std::int64_t> for_rules = growth_that_matters(router, config, new_roas);
   if (!for_rules) return false;
   // Backups take their room at once, before the rules have freed any.
-  return fits(std::max<std::int64_t>(*for_rules, 0) + bytes_for_new_backups(router, config));
+  return fits(std::max<std::int64_t>(*for_rules, 0) + bytes_for_new_backups(router, config) +
+              bytes_for_more_paths(router, config, new_roas));
 }
 
 std::size_t bytes_freed_by_import_rules(const Router& router, const Config& config) {

@@ -107,6 +107,10 @@ void RoaFeed::finish_trial(const Build& trial) {
   start_build();
 }
 
+std::shared_ptr<const RoaTable> RoaFeed::prepared_table() const {
+  return prepared_ != nullptr ? prepared_->table : nullptr;
+}
+
 void RoaFeed::adopt(const Build& trial, const Config& config) {
   table_ = trial.table;
   std::erase_if(caches_, [&](const auto& entry) {

@@ -34,6 +34,8 @@ class RoaFeed {
   // or an error if the file's new records do not fit in memory.
   using Prepared = std::expected<std::shared_ptr<const RoaTable>, std::string>;
   void prepare(const Config& config, std::function<void(Prepared)> done);
+  // While `done` runs: the table that it was given, if any.
+  [[nodiscard]] std::shared_ptr<const RoaTable> prepared_table() const;
   // Returns the table that goes with `config`, in place of publishing it. With the first cache that
   // is RoaTable::awaited(), which stands until the sources suffice, or `longest_first_wait` has
   // passed. Caches that stay keep their connection and records. Removed ones serve on, briefly,
