@@ -28,4 +28,4 @@ Each ran once, with 300,000 prefixes.
 
 **Cost.** Under a resource limit, counting the heap's free blocks takes up to a twentieth of the routing thread's time, and pieces sort more slowly. Neither was measured. The count's timer only bounds that cost.
 
-**What remains.** Where the leak leaves less spare heap than 24 bytes for each row, beyond what the margin lacks, the table still takes several worklists, as in the last line. The room of the table's arrays serves none.
+**What remains.** Where the leak leaves less spare heap than 24 bytes for each row, beyond what the margin lacks, the table still takes several worklists, as in the last line. The room of the table's arrays serves none. `test_after_a_leak_under_a_tight_limit` is marked for that.

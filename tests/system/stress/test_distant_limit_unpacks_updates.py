@@ -7,6 +7,7 @@ import pytest
 
 from harness import tables
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker
 from harness.waiting import wait_equal
@@ -49,3 +50,10 @@ def test_a_scattered_set_goes_in_one_update(network: Network, limit: int | str) 
 
 def test_after_a_leak_has_filled_the_memory(network: Network) -> None:
     assert updates_for_a_new_reader(network, 96 << 20, after_a_leak=True) < 1.5 * SETS
+
+
+@known_bug("bug 744: a tight limit leaves too little spare heap")
+def test_after_a_leak_under_a_tight_limit(network: Network) -> None:
+    updates = updates_for_a_new_reader(network, 64 << 20, after_a_leak=True)
+    with symptom():
+        assert updates < 1.5 * SETS
