@@ -22,9 +22,7 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 - In a detour, the withdrawal for an export filter that refuses the new route also waits, so new routes may overtake it as in [217](bugs/217-detours-trip-a-limit.md).
 - A random mesh showed brief gaps and dead routes after a kill and after a neighbor's removal (seen once, and not traced).
 - Not tried: silences a moment apart at two providers of two routers each; a second withdrawal, or four providers in step, with full tables; a swamped router with filters at full size.
-- When a border stops and its customer's second link is behind a reflector, the provider briefly sees GRACEFUL_SHUTDOWN (seen in 4 of 6 runs at 0b9a948f, and since).
 - A stop or a drain on a crowded host may pause its own GRACEFUL_SHUTDOWN tags, by [giving way](giving-way.md).
-- `--meds` seeds 64200003 and 7700200033 never settle, alike at 0b9a948f. They are probably bug 156, and were not traced.
 - After six health checks that read our OPEN, a restarting neighbor's first call gets a Cease. Whether other makes keep our stale routes then was not tried.
 
 ## Catalogs
@@ -87,6 +85,8 @@ These come from reading, and were not run.
 - In `kestrel-members`, a member that loses `as_macro` gets a list of only its own AS, and one that loses `max_prefix` gets no limit of its own, both without a warning (reproduced). Its session stays.
   The tool takes both fields as optional, and cannot tell a fault from a deliberate removal. The manual's "loses a field" seemed to cover them, and now says what happens. The tool is unchanged.
 - A backup that is announced late after a pause of 2.3 s ([259](bugs/259-backup-waits-after-a-pause.md)) did not show on real daemons. With and without catalogs, and with the pause 0 to 20 ms after the loss, it left within 0.15 s of waking.
+- When a border stops and its customer's second link is behind a reflector, the provider sees GRACEFUL_SHUTDOWN for about 0.1 s (6 of 6 runs). That breaks nothing in the manual: a stop tags its routes, and the reflector has no other until the second border has heard the tag.
+  The provider keeps the route (`test_stop_beside_a_second_link.py`), and the manual now says who sees the tag. If the reflector also has a peer's route, the provider got a withdrawal for up to 10 ms in 4 of 6 runs, which is [158 at a stop](bugs/158-drain-of-a-customer.md). With `send_backup` it saw neither, in 12 runs.
 
 ## Leads in the core that were followed up
 

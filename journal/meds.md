@@ -64,7 +64,7 @@ Its first version had 5 loops in a plain full mesh, until the BIRDs got `determi
 
 ## The seeds that no longer settle
 
-Six seeds of `kestrel-sim campaign --meds` were traced by printing each router's choices for the failing prefix. All have one cycle. A client that keeps its MEDs alternates between two eBGP routes of its own, A and B,
+Eight seeds of `kestrel-sim campaign --meds` were traced by printing each router's choices for the failing prefix. All have one cycle. A client that keeps its MEDs alternates between two eBGP routes of its own, A and B,
 and its reflector between B and a route C, which beats A by its MED. The "wrong route" of 610050481 is that flap, caught between a decision and its UPDATE.
 
 | seed | client | reflector | A: AS and MED | B: AS | C: MED |
@@ -75,8 +75,12 @@ and its reflector between B and a route C, which beats A by its MED. The "wrong 
 | 610050229 | r3 | r0, r1 | 101, 20 | 400006 | 10 |
 | 610050402 | r3 | r0 | 101, 30 | 102 | 0 |
 | 610050481 | r4 | r2 | 100, 20 | 103 | 0 |
+| 64200003 | r1 | r0 | 102, 30 | 105 | 0 |
+| 7700200033 | r16 | r15 | 103, 10 | 400004 | 0 |
 
-They still fail, and seed 15 is a marked test. For a while the campaign gave such clients equal MEDs. That hid the regression, so the old workload is back.
+In the last, A and C both came with MED 10, and C beats A only because a Kestrel border removed its MED. So removing MEDs in a mixed AS can also begin a flap.
+
+They still fail, and seed 15 and the last two are marked tests. For a while the campaign gave such clients equal MEDs. That hid the regression, so the old workload is back.
 
 ## Why no reflector can end that flap for free
 
@@ -121,7 +125,7 @@ The cells are as above. H is `random clients reflectors`.
 
 Removing the MED on import looked safest, since any router may have that import rule. But the route then reaches another border with MED 0 and strikes out that border's own, which is a new way to flap.
 
-With a630c10f, BIRD borders settled, as did all six seeds above and 200 fresh ones, and the tests of 414 to 416 passed. It was undone for [bug 645](bugs/645-ignored-med-makes-a-flap-and-loops.md): a flap with one provider at two borders, and loops without any fault.
+With a630c10f, BIRD borders settled, as did the first six seeds above and 200 fresh ones, and the tests of 414 to 416 passed. It was undone for [bug 645](bugs/645-ignored-med-makes-a-flap-and-loops.md): a flap with one provider at two borders, and loops without any fault.
 
 **Two wrong guesses.** We took the model's counts for the harm, although it has no messages in flight, and this page had already rejected another rule for that very crossing.
 And we called a layout odd if the model drew it rarely, but a core router between a reflector and its client is common.

@@ -43,3 +43,34 @@ Seeds are given without the leading 90000. Unless it is marked open, each passed
 | the monitor: a detour after a swamped router's pause | 17733 (`--storms --behind`), which first failed as 05905 did |
 | the monitor: a doubt that came during a detour | 29404 (`--overlaps --features`) |
 | not traced, since they passed after the fixes above | 22378, 23167, 29427 (`--overlaps --features`), 31523 (`--liars --compare`), 54200 and 58053 (`--route-server`), 57150 (`--storms`) |
+
+## Fresh seeds at f3767149
+
+15,688 seeds from 8100000000 up ran once each, and 10 failed. The kinds that take seconds for a seed got only a few dozen, for lack of processor time.
+
+| options | seeds | failures |
+| --- | --- | --- |
+| none | 3,250 | 0 |
+| `--features` | 2,600 | 1 |
+| `--liars` | 1,560 | 0 |
+| `--liars --compare` | 360 | 0 |
+| `--meds` | 1,560 | 7 |
+| `--overlaps` | 1,300 | 0 |
+| `--overlaps --compare` | 300 | 0 |
+| `--overlaps --features` | 480 | 0 |
+| `--reloads` | 36 | 0 |
+| `--reloads --route-server` | 24 | 1 |
+| `--route-server` | 1,950 | 1 |
+| `--storms` | 72 | 0 |
+| `--storms --features` | 36 | 0 |
+| `--upgrades` | 1,440 | 0 |
+| `--upgrades --features` | 720 | 0 |
+
+All are open. Each was traced by printing every router's choices for the failing prefix.
+
+| seeds | cause |
+| --- | --- |
+| `--meds` 8100034066, 8100050001, 8100082080, 8100114002, 8100114083, 8100130044 and 8100178033 | [156 at borders of other makes](meds.md#the-seeds-that-no-longer-settle). In each, a client that keeps its MEDs alternates between two eBGP routes of its own, and its reflector follows. So it is with 780197, 7900072 and 7900180, which other campaigns found |
+| `--reloads --route-server` 8100015000 | [816](bugs/816-old-deadline-withdraws-a-clients-route.md) |
+| `--features` 8100113154 | 0.3 ms after a link became suspect, r3 announced that link's route, while its kernel already used the backup. By reading, the kernel moves all routes at once and the table in slices, and a suspect link's route may be announced in between. That is not proved. The seed passes at 0b9a948f |
+| `--route-server` 8100195118 | Under 1 ms after r4 asked for a refresh, and at a reload, the monitor found r0 late by 4.3 s with a route for r4. It counts from r0's last change of that route, which came before their session. Whether the router or the monitor is wrong is not known. It fails at 0b9a948f too |

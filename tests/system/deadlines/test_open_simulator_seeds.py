@@ -11,9 +11,9 @@ from harness.known_bugs import known_bug, known_race, symptom
 from harness.paths import BUILD
 
 
-def report_on(seed: int, *options: str) -> str:
+def report_on(seed: int, *options: str, patience: int = 300) -> str:
     run = subprocess.run([BUILD / "bin" / "kestrel-sim", "campaign", "--first", str(seed),
-                          *options], capture_output=True, text=True, timeout=300)
+                          *options], capture_output=True, text=True, timeout=patience)
     assert "of 1 seeds failed" in run.stdout, run.stderr
     return run.stdout
 
@@ -31,6 +31,32 @@ def test_clients_that_keep_their_meds_settle() -> None:
     with symptom():
         assert "still changes its mind" not in report
     assert "0 of 1 seeds failed" in report
+
+
+@known_race("bug 156, at borders of other makes")
+@pytest.mark.parametrize("seed", [64200003, 7700200033])
+def test_more_clients_that_keep_their_meds_settle(seed: int) -> None:
+    """The check may catch the flap between a decision and its UPDATE, and words it otherwise."""
+    report = report_on(seed, "--meds", patience=1200)
+    with symptom():
+        assert "promise 3:" not in report
+
+
+@known_race("bug 816")
+def test_a_client_is_not_withdrawn_a_route_with_time_to_spare() -> None:
+    report = report_on(8100015000, "--reloads", "--route-server", patience=1200)
+    with symptom():
+        assert "with time to spare" not in report
+
+
+@known_race("the simulator's open seeds")
+@pytest.mark.parametrize("seed, option, words", [
+    (8100113154, "--features", "its kernel has"), (8100195118, "--route-server", "has kept")])
+def test_seeds_whose_cause_is_not_proved(seed: int, option: str, words: str) -> None:
+    """journal/simulator-seeds.md has what is known of them."""
+    report = report_on(seed, option)
+    with symptom():
+        assert words not in report
 
 
 @pytest.mark.parametrize("seed, options", [

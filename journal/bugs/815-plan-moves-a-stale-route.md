@@ -1,0 +1,9 @@
+# `plan` moved a stale route that the reload kept (open)
+
+**Found by:** a model testing the connectors.
+
+**How it showed:** `plan` said that a restarting neighbor's route would move to an iBGP neighbor with `send_backup`, but the reload left it in use.
+
+**Cause:** A stale route does not yield to a spare that it would otherwise beat. `keep_stale_routes` applies that after the ranking, and the forecast only ranks.
+
+**Test:** `tests/system/operations/test_plan_moves_a_stale_route.py`, which is marked.
