@@ -60,8 +60,6 @@ std::optional<std::uint32_t> SpareRank::behind_exit_in_use(const DuePath& path,
       (bank_.audience(table_, installed_, family_of(installed_)) & bit(position_)) != 0)
     return std::nullopt;
   table_.unpack_received(installed_, in_use, label_);
-  // Another reflector may have lowered that route in turn, and we would count each other down.
-  if (is_reflected && in_use.originator) return std::nullopt;
   const Attributes& spare = path.route.attributes();
   const bool compares_meds =
       table_.sources[local_slot].compares_all_meds ||
@@ -70,7 +68,7 @@ std::optional<std::uint32_t> SpareRank::behind_exit_in_use(const DuePath& path,
     return route.local_pref.value_or(default_preference(internal));
   };
   const Assessment ours = table_.offers[path.offer].assessment();
-  if (in_use.originator) {
+  if (in_use.originator && !is_reflected) {
     in_use.local_pref = std::min(preference_of(in_use),
                                  least_at_its_border(table_.offers[installed_].assessment(), ours));
   }
@@ -81,7 +79,8 @@ std::optional<std::uint32_t> SpareRank::behind_exit_in_use(const DuePath& path,
   // In a tie, that border keeps its own route (RFC 4271 §9.1.2.2 d).
   if (order(spare) >= order(in_use)) return std::nullopt;
   const std::uint32_t limit = std::min(preference_of(in_use), ours.preference);
-  // A border whose link is suspect says 0, and needs the spare.
+  // A border whose link is suspect says 0, and needs the spare. Two reflectors that lower each
+  // other's spares come to rest there too.
   return is_reflected ? std::max(limit, 1U) : limit;
 }
 

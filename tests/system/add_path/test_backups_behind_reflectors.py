@@ -143,3 +143,33 @@ def test_a_rule_in_a_hierarchy_of_reflectors(network: Network, has_rule_above: b
     first.announce(PREFIX, path=(64501, 64510, 64511))
     wait_equal(lambda: [gateway_to(border.host, INSIDE) for border in (main, spare)],
                [first.address, main.address])
+
+
+@pytest.mark.parametrize("for_main, are_mutual", [(300, True), (200, False)])
+def test_an_upper_reflector_ranks_both_borders(network: Network, for_main: int,
+                                               are_mutual: bool) -> None:
+    """Its rule for the spare border overwrites whatever preference that border sends (bug 810)."""
+    upper, lower, main, spare = routers = [Kestrel(network) for _ in range(4)]
+    for reflector, client in (upper, lower), (upper, spare), (lower, main):
+        reflector.add_neighbor(client, None, reflector_client=True, add_path="both")
+        client.add_neighbor(reflector, None, add_path="both", send_backup=True)
+    lower.neighbors[0]["reflector_client"] = are_mutual
+    main.more_config = spare.more_config = "[fib]\n"
+    for keys, name, value in zip(upper.neighbors, ("main", "spare"), (for_main, 200)):
+        upper.more_config += f"[[policy.{name}]]\nset_preference = {value}\n"
+        keys["import"] = name
+    first, second = (Speaker(network, asn).attach(border, "provider")
+                     for asn, border in ((64501, main), (64502, spare)))
+    for router in routers:
+        router.start()
+    for link, border in (first, main), (second, spare):
+        link.connect(border)
+        end_table(link)
+    first.announce(PREFIX, path=(64501, 64511))
+    wait_equal(lambda: gateway_to(spare.host, INSIDE), main.address)
+    second.announce(PREFIX, path=(64502, 64510, 64511))
+
+    wait_equal(lambda: [route["preference"] for route in main.query("show", "route", PREFIX)],
+               [100, 99])
+    wait_equal(lambda: [gateway_to(border.host, INSIDE) for border in (main, spare)],
+               [first.address, main.address])
