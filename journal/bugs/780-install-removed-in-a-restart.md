@@ -13,4 +13,4 @@
 At first a removed tag never came back in that run, since the writer refuses to make an object again that vanished. The model that wrote the fix found that, and `test_after_install_rules_have_come_and_gone` shows it.
 
 **Cost.** With `install` and `graceful_restart`, each reload lists the kernel's nexthop objects. That was not measured.
-After a reload has removed the rules, a link is tagged only when it next gets a gateway. Until then a restart waits for its neighbors, as it did with the rules.
+A reload that removes the rules brings the tags back, since [781](781-untagged-link-is-called-preserved.md).

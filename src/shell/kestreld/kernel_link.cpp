@@ -130,6 +130,7 @@ KernelLink::Found KernelLink::adopt_routes() {
 
 void KernelLink::configure(const Config& config, const kernel::RouteProtocols& expected) {
   must_renew_next_hops_ = true;  // it may name another address as ours
+  must_review_link_tags_ = true;
   const auto is_on_this_host = [](const NeighborConfig& neighbor) {
     return neighbor.session.address.is_loopback();
   };
@@ -186,6 +187,7 @@ void KernelLink::neighbor_up(const Neighbor& neighbor) {
 }
 
 void KernelLink::host_changed() {
+  must_review_link_tags_ = true;
   if (table_ != nullptr) {
     table_->set_replacements_walk(is_in_nexthop_compat_mode());
     table_->network_changed();
@@ -298,14 +300,28 @@ void KernelLink::write() {
                                 .is_inherited = true});
     }
     for (const NexthopRequest& request : batch.nexthops) {
-      if (request.gateway.interface == 0 || has_install_rules(router_.config())) continue;
+      if (request.gateway.interface == 0) continue;
+      gateway_links_.insert(request.gateway.interface);
+      if (has_install_rules(router_.config())) continue;
       const LinkKey link = key_of_link(view_.name_of(request.gateway.interface));
       if (used_links_.insert(link).second) untagged_links_.push_back(link);
     }
     tag_links(batch);
     writer_->submit(std::move(batch));
   }
+  if (std::exchange(must_review_link_tags_, false)) review_link_tags();
   tag_if_blank();
+}
+
+// A link may have been renamed, or `install` removed. No batch need follow that could take a tag.
+void KernelLink::review_link_tags() {
+  std::erase_if(gateway_links_, [this](unsigned link) { return !view_.links().contains(link); });
+  const Config& config = router_.config();
+  if (!config.restarts_gracefully || has_install_rules(config)) return;
+  for (const unsigned index : gateway_links_) {
+    const LinkKey link = key_of_link(view_.name_of(index));
+    if (used_links_.insert(link).second) kernel::put_link_tag(config.fib.value(), link);
+  }
 }
 
 // By the writer, since a request may wait long for Linux's routing lock.

@@ -62,6 +62,7 @@ class KernelLink : private NeighborObserver {
   void renew_next_hops(Neighbor& neighbor, Connection& connection);
   void warm_up();
   void tag_links(KernelBatch& batch);
+  void review_link_tags();
   void tag_if_blank();
 
   EventLoop& loop_;
@@ -78,6 +79,8 @@ class KernelLink : private NeighborObserver {
   Instant earlier_routes_expire_ = Clock::now() + own_restart_time;  // at our neighbors
   std::set<LinkKey> used_links_;                                     // by our gateways
   std::vector<LinkKey> untagged_links_;                              // of those
+  std::set<unsigned> gateway_links_;  // the indexes of those of this run, tagged or not
+  bool must_review_link_tags_ = false;
   bool must_renew_next_hops_ = false;
   std::optional<kernel::Ownership> ownership_;
   std::future<std::unique_ptr<Inheritance>> listing_;

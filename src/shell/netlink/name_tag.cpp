@@ -85,6 +85,10 @@ NexthopId link_tag_of(const FibConfig& place, LinkKey link) {
   return NameTag{first_link_number + std::to_underlying(link), NexthopRange::usual_for(place)}.id();
 }
 
+void put_link_tag(const FibConfig& place, LinkKey link) {
+  put_tag(link_tag_of(place, link), place);
+}
+
 std::set<LinkKey> tagged_links(const FibConfig& place) {
   std::set<LinkKey> links;
   Netlink{}.dump(RTM_GETNEXTHOP, sizeof(nhmsg), [&](const nlmsghdr& message) {

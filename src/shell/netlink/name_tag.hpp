@@ -22,6 +22,7 @@ bool has_blank_tag(const FibConfig& place);
 // A *link tag* says that the daemon has had a gateway on that link. Unlike the routes through that
 // gateway, it stays if the link goes down or is deleted.
 NexthopId link_tag_of(const FibConfig& place, LinkKey link);
+void put_link_tag(const FibConfig& place, LinkKey link);
 std::set<LinkKey> tagged_links(const FibConfig& place);
 void remove_link_tags(const FibConfig& place);
 // Of all three kinds.
