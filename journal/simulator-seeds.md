@@ -70,7 +70,7 @@ All are open. Each was traced by printing every router's choices for the failing
 
 | seeds | cause |
 | --- | --- |
-| `--meds` 8100034066, 8100050001, 8100082080, 8100114002, 8100114083, 8100130044 and 8100178033 | [156 at borders of other makes](meds.md#the-seeds-that-no-longer-settle). In each, a client that keeps its MEDs alternates between two eBGP routes of its own, and its reflector follows. So it is with 780197, 7900072 and 7900180, which other campaigns found |
+| `--meds` 8100034066, 8100050001, 8100082080, 8100114002, 8100114083, 8100130044 and 8100178033 | [156 at borders of other makes](meds.md#the-seeds-that-no-longer-settle). In each, a client that keeps its MEDs alternates between two eBGP routes of its own, and its reflector follows. So it is with 780197, 7900072, 7900180 and 8300000038, which other campaigns found |
 | `--reloads --route-server` 8100015000 | [816](bugs/816-old-deadline-withdraws-a-clients-route.md) |
 | `--features` 8100113154 | 0.3 ms after a link became suspect, r3 announced that link's route, while its kernel already used the backup. By reading, the kernel moves all routes at once and the table in slices, and a suspect link's route may be announced in between. That is not proved. The seed passes at 0b9a948f |
 | `--route-server` 8100195118 | Under 1 ms after r4 asked for a refresh, and at a reload, the monitor found r0 late by 4.3 s with a route for r4. It counts from r0's last change of that route, which came before their session. Whether the router or the monitor is wrong is not known. It fails at 0b9a948f too |

@@ -19,9 +19,24 @@ order, and only a tunnel or a protocol that orders them could prevent that. And 
 with no wait for our other routers. Both last for milliseconds, which the brief allows, but the manual had promised that no packet
 circles.
 
-Neither was mended along with 158, and no code was tried. Inner routers would have to know their order on each other's paths (RFC 6976), which BGP does not
+Neither was mended along with 158. Inner routers would have to know their order on each other's paths (RFC 6976), which BGP does not
 tell them. For a neighbor's tag, routes could linger as in 158, but only on a timer for each route, since tags come singly and the
 neighbor does not say how long it will wait. Waiting too long would turn a few circling packets into lost ones.
+
+**Failed attempts:** [Two prototypes](../experiments/next-hops-and-drain-order.patch) were run on a busy machine.
+
+In the first, a router waits before it acts on news from a router that is not adjacent, so that the one nearer to the new exit moves first. Each row is one run of `test_drain_circles_among_kestrels`, with 10,000 prefixes.
+
+| wait | packets that circled in six drains |
+| --- | --- |
+| none | 101, 94, 3, 62, 84, 0 |
+| 100 ms | 0, 3, 14, 313, 17, 3 |
+| 400 ms | 0, 0, 0, 0, 0, 0 |
+
+So it works only if the wait outlasts the other router's kernel writes, which take seconds for a full table. It orders only two routers, since a longer row needs a distance, and the test's routes have no metric. The prototype also waits outside drains, and blocks the thread.
+
+In the second, a route that a neighbor has tagged keeps its preference here, while iBGP neighbors get it at 0 and move first. Nothing then ends that state: 6 s after the tag, traffic still went to the tagged provider and not to an equal one, against RFC 8326.
+No packet circled in two runs with it, but none did in two runs without it either.
 
 ## The drained router moved before a late one (mended)
 

@@ -12,4 +12,15 @@
 
 **Cost:** A `next_hops` that has some of the peer's addresses of the other family now needs all that it uses.
 
-**Still open:** Without such an entry, nothing in BGP or in the file says which addresses are the peer's, and that case is marked. Rejecting them all would take every IPv6 route from released files that carry both families on one session. Trusting the first next hop would let the peer choose it. Comparing link-layer addresses in Linux's neighbor table would work, but the daemon neither reads nor fills that table, and that was not built.
+**Still open:** Without such an entry, nothing in BGP or in the file says which addresses are the peer's, and that case is marked. Rejecting them all would take every IPv6 route from released files that carry both families on one session. Trusting the first next hop would let the peer choose it.
+
+**Failed attempt:** [A prototype](../experiments/next-hops-and-drain-order.patch) made Linux resolve such a next hop, and accepted it only if it had the link-layer address of the peer. It passed the marked test, but each of these ran once and went wrong.
+
+| case | result |
+| --- | --- |
+| the peer holds another host's address while it announces, and then gives it up | the route stays accepted, and leads to that host |
+| the peer's own address comes up 1 s after its UPDATE | the route is still rejected 5 s later |
+| the next hop has another link-layer address, as the peer's second router has | the route is rejected, though a released file accepts it |
+| 20 next hops that do not answer | the routing thread stood still for 3.3 s |
+
+Following the neighbor table without blocking would mend all but the third. But every such route would then depend on an entry that expires, and a peer that sends from a second router would lose its routes at an upgrade.
