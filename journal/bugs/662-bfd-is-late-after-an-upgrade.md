@@ -10,4 +10,4 @@
 
 **Test:** `test_bfd_notices_a_cut_during_an_upgrade_in_its_own_time` in `tests/system/restarts/test_upgrade_leftovers.py`.
 
-**Cost:** None was measured. The detection time still starts afresh in the new program. The neighbor still waits up to 3 s for us, since nothing can send while the program starts.
+**Cost:** None was measured. The detection time still starts afresh in the new program. The neighbor still waits up to 3 s for us, since nothing can send while the program starts. [Bug 669](669-slow-start-ends-bfd.md) has an attempt that sends from a second process.

@@ -6,4 +6,7 @@
 
 **Cause.** Cohorts come out of the memory for scratch, of which there is none within the margin of a limit.
 
+**Attempt.** Cohorts were allowed until the budget is exhausted, and the test then passed in its one run. That was not kept. At 128 bytes a row, a full table could take 115 MB of the margin, which is kept for ending sessions.
+That size is by arithmetic, and was not measured. Reserving so much on every router with `[fib]` was not tried, and neither was sharing one list of cohorts among rows.
+
 **Test.** `tests/system/deadlines/test_one_deadline_near_a_memory_limit.py`, which is marked.

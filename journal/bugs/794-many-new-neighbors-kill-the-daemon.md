@@ -10,4 +10,6 @@
 
 **Test.** `tests/system/stress/test_reload_of_many_neighbors_kills_the_daemon.py`, which failed before.
 
+`test_rollback_of_many_neighbors_kills_the_daemon.py` in the same folder has the rollback. [Bug 800](800-replaced-neighbors-kill-the-daemon.md) has what the estimate misses.
+
 **Cost.** The need is an estimate. Such a reload was measured to take 5.8 to 6.1 kB for each neighbor, with the reading of the file.
