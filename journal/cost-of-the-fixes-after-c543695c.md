@@ -54,3 +54,9 @@ The cause is [giving way](giving-way.md). At c23de1e3 we switched it off by rais
 | heal | 4.63, 4.88, 4.49 | 5.37, 4.94, 4.81 |
 
 We kept it, since it brings the most crowded meshes much nearer to promise 2. This mesh does not need it, so beginning the pauses only once a repair has lasted some seconds might spare it. That was not tried.
+
+## In all, at 17d5fc66
+
+[The benchmarks](../docs/benchmarks.md#many-daemons) have the times of this commit and c543695c, from three runs each in turn. Promises 1 to 4 held in all six, and no session was reset.
+The mesh's repairs take a third to a half of c543695c's time after large faults, and its memory is 47.2 GiB in place of 46.3. That gain is the new core's.
+One router pays for it and for the fixes: its failover took 0.73, 0.91 and 0.94 s, against 0.54, 0.49 and 0.49, and it then had 138 to 146 MiB, against 115 to 119.

@@ -403,3 +403,26 @@ or withdrawal of last resort.
 | 2,400 realistic, `--equal-shares` | the hold timer of one healthy internal session expired. The promises held |
 | 2,400 realistic, `--plain` | promise 2, with 165,409 late routes, and 33 million withdrawals of last resort in the partition; promise 3, by the cold start; one healthy session was reset |
 | 600 realistic, version 0.1.0, all three seeds | promise 2, with 153,000 to 1.6 million late routes; two also promise 3, by the cold start |
+
+## Before 17d5fc66
+
+2,400 daemons on 32 idle cores, as medians and ranges of three runs in turn, in seconds:
+
+| event | commit 171a792d | 0.3.1 (6396996) |
+| --- | --- | --- |
+| a small member is cut off | 0.60 (0.55–0.63) | 0.89 (0.77–0.95) |
+| a large member is cut off | 0.62 (0.62–0.76) | 2.13 (1.48–2.55) |
+| the largest carrier is cut off | 0.97 (0.94–1.00) | 3.48 (3.32–3.51) |
+| a partition | 2.51 (2.37–2.56) | 13.0 (12.5–13.0) |
+| the partition heals | 3.53 (3.46–3.79) | 8.14 (8.08–8.69) |
+| a cold start | 14.6 (14.6–14.9) | 20.9 (20.3–23.5) |
+
+One router on 8 cores of a busy machine, as medians of three runs:
+
+| scenario | commit 95802933 | 0.3.1 (6396996) | BIRD 3.4.0 | FRR 10.7.1 |
+| --- | --- | --- | --- | --- |
+| one full table to one customer | 0.30 s, 37 MiB | 0.23 s, 35 MiB | 3.1 s, 263 MiB | 11.5 s, 954 MiB |
+| four full tables to 36 customers | 2.6 s, 114 MiB | 2.0 s, 112 MiB | 76 s, 647 MiB | 41 s, 2,038 MiB |
+| then a customer reconnects | 0.18 s | 0.24 s | 2.6 s | 7.0 s |
+| then the best provider fails | 0.75 s | 0.58 s | 20 s | 17 s |
+| a route server: 200,000 prefixes among 600 clients | 0.92 s, 74 MiB | 0.81 s, 54 MiB | no result | 24 s, 1,038 MiB |

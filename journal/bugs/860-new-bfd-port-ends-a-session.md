@@ -9,6 +9,9 @@ The project's test skipped that reload for a Kestrel.
 
 **Fix:** While BGP and BFD are both up, our port stays where it is, whatever the neighbor's make. A Kestrel that is given the new port stops BFD to the old one, and we then move.
 
-**Test:** `test_bfd_changes.py` no longer skips the reload, and `test_two_kestrels_agree_on_a_new_port` changes both ends in either order. Both failed before.
+That alone was a regression, which a model testing the fix found. A second neighbor now kept the old port open, so the first one's repeated AdminDown reached its moved session.
+A session therefore takes packets only at its own port.
+
+**Test:** `test_bfd_changes.py` no longer skips the reload, and `test_kestrels_agree_on_a_new_port` changes both ends in either order, with one or two neighbors. Each half of the fix has cases that failed without it.
 
 **Cost:** The old port stays open until then. Nothing was measured.

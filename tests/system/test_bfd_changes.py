@@ -145,17 +145,36 @@ def test_no_reload_that_stops_or_moves_bfd_ends_a_session(network: Network, make
     assert kestrel.neighbor(other)["bfd"] is None
 
 
+@pytest.mark.parametrize("gap", [0.3, LONGER_THAN_DETECTION])
 @pytest.mark.parametrize("order", [1, -1], ids=["ours first", "theirs first"])
-def test_two_kestrels_agree_on_a_new_port(network: Network, order: int) -> None:
-    kestrel, other = watched_by(network, "kestrel")
-    assert isinstance(other, Kestrel)
-    kestrel.settings["bfd_port"] = other.neighbors[0]["bfd_port"] = 5000
-    for router in (kestrel, other)[::order]:
+@pytest.mark.parametrize("count", [1, 2])
+def test_kestrels_agree_on_a_new_port(network: Network, count: int, order: int, gap: float) -> None:
+    kestrel = Kestrel(network, hold_time=90)
+    others = [Kestrel(network, 64501 + number, hold_time=90) for number in range(count)]
+    for other in others:
+        kestrel.add_neighbor(other, "customer")
+        other.add_neighbor(kestrel, "provider", bfd=True, passive=True)
+        other.start()
+    kestrel.start()
+
+    def wait_for_bfd() -> None:
+        wait_equal(lambda: {kestrel.neighbor(other)["bfd"] for other in others}, {"up"})
+
+    wait_for_bfd()
+    time.sleep(2.5)  # a neighbor may excuse what happens as the session opens
+    kestrel.settings["bfd_port"] = 5000
+    for other in others:
+        other.neighbors[0]["bfd_port"] = 5000
+    for router in [kestrel, others[0]][::order]:
         router.reload()
-        time.sleep(LONGER_THAN_DETECTION)
+        time.sleep(gap)
+    for other in others[1:]:
+        time.sleep(4)  # the first repeats its farewell for 3 s
+        other.reload()
+    time.sleep(4)
     wait_equal(lambda: kestrel.host.run("ss", "-Hlun", "sport", "3784"), "")
-    wait_equal(lambda: kestrel.neighbor(other)["bfd"], "up")
-    kestrel.assert_never_reset(other)
+    wait_for_bfd()
+    kestrel.assert_never_reset(*others)
 
 
 @pytest.mark.parametrize("make, transport", [*((make, 4) for make in MAKES), ("bird", 6)])

@@ -142,7 +142,7 @@ Duration read_details(msghdr& message, Envelope& envelope) {
   return Seconds{stamp.tv_sec} + std::chrono::nanoseconds{stamp.tv_nsec};
 }
 
-std::size_t read_batch(int socket, bool single_hop, Instant last_drain,
+std::size_t read_batch(int socket, std::uint16_t port, Instant last_drain,
                        const Sockets::Deliver& deliver) {
   std::array<Slot, batch_size> slots{};
   std::array<mmsghdr, batch_size> messages{};
@@ -164,7 +164,8 @@ std::size_t read_batch(int socket, bool single_hop, Instant last_drain,
   for (int i = 0; i < count; ++i) {
     const Slot& slot = slots.at(i);
     mmsghdr& message = messages.at(i);
-    Envelope envelope{.source = slot.source.endpoint(), .single_hop = single_hop};
+    Envelope envelope{
+        .source = slot.source.endpoint(), .single_hop = port == single_hop_port, .port = port};
     const Duration age = wall_clock - read_details(message.msg_hdr, envelope);
     // The wall clock may have been set meanwhile.
     deliver(envelope, Bytes{slot.payload}.first(message.msg_len),
@@ -335,8 +336,7 @@ std::size_t Sockets::drain(const Deliver& deliver, Instant last_drain) const {
     if (key.only_sends) continue;
     const std::uint16_t port = key.local.port;
     for (int batches = 0; batches < most_batches; ++batches) {
-      const std::size_t count =
-          read_batch(socket.descriptor->get(), port == single_hop_port, last_drain, deliver);
+      const std::size_t count = read_batch(socket.descriptor->get(), port, last_drain, deliver);
       total += count;
       if (count < batch_size) break;
     }

@@ -28,6 +28,14 @@ std::optional<bool> is_sent_to(const Envelope& envelope, const Peer& peer) {
   return ours == envelope.destination;
 }
 
+// During a move, other sessions keep both ports open, and the neighbor may send to both.
+bool is_at_own_port(const Envelope& envelope, const Peer& peer) {
+  const auto unless_standard = [](std::uint16_t port) {
+    return port == single_hop_port || port == multihop_port ? 0 : port;
+  };
+  return unless_standard(envelope.port) == unless_standard(peer.own_port);
+}
+
 // The same end, with the standard port written out if it was not, or left out if it was.
 auto respelled_end(Peer peer) {
   if (peer.port == 0 || peer.port == single_hop_port) peer.port = single_hop_port - peer.port;
@@ -158,7 +166,7 @@ void Speaker::hail(std::string_view name) {
 void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant arrival) {
   const std::optional<Packet> packet = Packet::decode(bytes);
   Entry* entry = packet ? find(envelope, *packet) : nullptr;
-  if (entry == nullptr || !entry->is_running()) return;
+  if (entry == nullptr || !entry->is_running() || !is_at_own_port(envelope, entry->peer)) return;
   if ((envelope.single_hop || entry->peer.ttl_security) && envelope.ttl != full_ttl) return;
   const State before = entry->session.state();
   // Makes differ on which sessions are multihop, so do as the neighbor does. But no packet from

@@ -67,6 +67,7 @@ struct Envelope {
   bool single_hop = false;
   int ttl = 0;
   std::optional<Address> destination{};
+  std::uint16_t port = 0;  // ours
 };
 
 enum class Failure : std::uint8_t { none, silence, declared_down };
