@@ -1,4 +1,4 @@
-# Some reloads of thousands of neighbors still kill a daemon near its memory limit (open)
+# Some reloads of thousands of neighbors still killed a daemon near its memory limit
 
 **Found by.** A model trying to break the fix of [bug 794](794-many-new-neighbors-kill-the-daemon.md). The daemon died before that fix too.
 
@@ -6,7 +6,8 @@
 
 **Cause.** The estimate takes a neighbor for known if its address is. By reading, it also leaves out the copy of all settings that the kernel's table makes.
 
-**Attempt.** [The patch](../experiments/counting-replaced-neighbors.patch) asks the roster which neighbors would stay, and counts that copy. All three cases then passed, in one run each.
-It came too late to be tried further. Its count copies all settings first, so it may refuse the reload that mends a shortage, which the present count cannot.
+**Fix.** The estimate matches neighbors as the reload itself does, and counts that copy. A first version asked the roster, which copies all settings, and so might have refused the reload that mends a shortage.
 
-**Test.** `tests/system/stress/test_reload_of_neighbors_still_kills_the_daemon.py`, which is marked, has the case of one address.
+**Test.** `tests/system/stress/test_reload_of_neighbors_still_kills_the_daemon.py`. Its three cases failed before.
+
+**Cost.** A reload matches its neighbors once more, which is quadratic in those that change. It was not timed.

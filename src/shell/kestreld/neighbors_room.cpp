@@ -1,6 +1,7 @@
 #include "shell/kestreld/neighbors_room.hpp"
 
 #include "core/add_path/held_paths.hpp"
+#include "core/config/succession.hpp"
 #include "core/forecast/import_growth.hpp"
 #include "core/forecast/path_growth.hpp"
 #include "shell/io/memory.hpp"
@@ -58,11 +59,16 @@ std::int64_t bytes_for_more_paths(const Router& router, const Config& config,
 // A reload copies its settings into a growing vector, and indexes it in several ways.
 constexpr std::size_t bytes_for_a_neighbor = sizeof(Neighbor) + (3 * sizeof(NeighborConfig)) + 512;
 
+// It copies no settings, so that it works for the reload that mends a shortage too.
 std::size_t count_unknown(const Router& router, const Config& config) {
-  return std::ranges::count_if(config.neighbors, [&](const NeighborConfig& entry) {
-    if (entry.is_unnumbered) return router.find_neighbor(entry.name) == nullptr;
-    return !entry.range && router.roster().at(entry.session.address).empty();
-  });
+  std::vector<const NeighborConfig*> running;
+  for (const auto& neighbor : router.neighbors()) running.push_back(&neighbor->config());
+  std::vector<const NeighborConfig*> wanted;
+  for (const NeighborConfig& entry : config.neighbors) {
+    if (!entry.range) wanted.push_back(&entry);
+  }
+  return std::ranges::count_if(predecessors_among(running, wanted),
+                               [](const auto& place) { return !place; });
 }
 
 bool fits(std::int64_t bytes) {
@@ -74,7 +80,9 @@ bool fits(std::int64_t bytes) {
 }  // namespace
 
 bool has_room_for_new_neighbors(const Router& router, const Config& config) {
-  return fits(static_cast<std::int64_t>(count_unknown(router, config) * bytes_for_a_neighbor));
+  // The kernel's table makes its own copy of the settings.
+  const std::size_t each = bytes_for_a_neighbor + (config.fib ? 3 * sizeof(NeighborConfig) : 0);
+  return fits(static_cast<std::int64_t>(count_unknown(router, config) * each));
 }
 
 std::size_t bytes_freed_by_removed_neighbors(const Router& router, const Config& config) {

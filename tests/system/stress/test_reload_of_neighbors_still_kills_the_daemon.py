@@ -1,4 +1,4 @@
-"""Near a memory limit, a reload of many neighbors at one address is refused until they fit."""
+"""Near a memory limit, a reload that makes many neighbors anew is refused until they fit."""
 
 import resource
 import time
@@ -6,7 +6,6 @@ import time
 import pytest
 
 from harness.kestrel import Kestrel, Record
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 
@@ -15,13 +14,22 @@ MIB = 1 << 20
 
 
 @pytest.mark.memory
-@known_race("bug 800")
-def test_the_reload_is_refused_or_survived(network: Network) -> None:
+@pytest.mark.heavy
+@pytest.mark.parametrize("change", ["added beside fib", "other AS", "other ports"])
+def test_the_reload_is_refused_or_survived(network: Network, change: str) -> None:
     kestrel = Kestrel(network, hold_time=90)
     provider = Speaker(network, 64501, hold_time=90).attach(kestrel, "provider")
-    many: list[Record] = [{"address": "127.0.0.1", "port": 1000 + n, "asn": 1000 + n,
-                           "name": f"n{n}", "relationship": "peer"} for n in range(NEIGHBORS)]
-    kestrel.neighbors.append(many[0])
+    many: list[Record] = [{"address": f"10.1.{n // 250}.{n % 250 + 1}", "asn": 1000 + n,
+                           "relationship": "peer"} for n in range(NEIGHBORS)]
+    if change == "added beside fib":
+        kestrel.more_config = "[fib]\n"
+    elif change == "other AS":
+        kestrel.neighbors += many
+        many = [one | {"asn": one["asn"] + 9000} for one in many]
+    else:
+        many = [one | {"address": "127.0.0.1", "port": one["asn"], "name": f"n{one['asn']}"}
+                for one in many]
+        kestrel.neighbors.append(many[0])
     start_with(kestrel, provider)
     kestrel.leave_memory(MIB, before_margin=True)
     kestrel.neighbors[1:] = many
@@ -31,5 +39,5 @@ def test_the_reload_is_refused_or_survived(network: Network) -> None:
         resource.prlimit(kestrel.process.pid, resource.RLIMIT_DATA, (limit + 2 * MIB, most))
         time.sleep(1.2)  # it reads its limits each second
     time.sleep(3)
-    with symptom():
-        assert kestrel.process.poll() is None
+    assert kestrel.process.poll() is None
+    kestrel.assert_never_reset(provider)
