@@ -1,4 +1,4 @@
-# A backup that tied with a reflected route flapped for ever (open)
+# A backup that tied with a reflected route flapped for ever
 
 **Found by:** a model testing the fix of [642](642-reflectors-rule-makes-backups-loop.md). It flaps at f3767149 too.
 
@@ -6,7 +6,8 @@
 
 **Cause:** A backup that ties is not lowered, since a border keeps its own route in a tie. But the reflector holds both by iBGP, takes the router's backup, and sends its own longer one. The router lowers its backup behind that, so the reflector returns to its client's route.
 
-**Attempt:** [The patch](../experiments/backups-never-tie.patch) also lowers a backup that ties with a reflected route. The test passed with it once, and so did `test_backups_behind_reflectors.py`.
-It is not applied, since nobody has tried to break it, and two earlier changes to this rule each made a new bug.
+**Fix:** A backup that ties with a reflected route is lowered too.
 
-**Test:** `tests/system/add_path/test_tied_backup_flaps_for_ever.py`, which is marked.
+**Test:** `tests/system/add_path/test_tied_backup_flaps_for_ever.py`, which failed before.
+
+**Cost:** Such a backup is sent again when it becomes the best route. Nothing was measured.

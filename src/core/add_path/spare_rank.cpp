@@ -77,7 +77,10 @@ std::optional<std::uint32_t> SpareRank::behind_exit_in_use(const DuePath& path,
                       compares_meds ? route.med.value_or(0) : 0};
   };
   // In a tie, that border keeps its own route (RFC 4271 §9.1.2.2 d).
-  if (order(spare) >= order(in_use)) return std::nullopt;
+  // But a reflector between us holds both by iBGP, and may break the tie either way.
+  const bool must_not_tie = in_use.originator && !is_reflected;
+  if (order(spare) > order(in_use) || (order(spare) == order(in_use) && !must_not_tie))
+    return std::nullopt;
   const std::uint32_t limit = std::min(preference_of(in_use), ours.preference);
   // A border whose link is suspect says 0, and needs the spare. Two reflectors that lower each
   // other's spares come to rest there too.

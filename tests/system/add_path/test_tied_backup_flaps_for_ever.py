@@ -10,15 +10,12 @@ import pytest
 
 from harness.border import PREFIX, end_table
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker
 from harness.waiting import wait_equal
 
 
-@pytest.mark.parametrize("has_tie", [
-    pytest.param(True, id="trigger", marks=known_race("bug 817")),
-    pytest.param(False, id="control")])
+@pytest.mark.parametrize("has_tie", [True, False], ids=["trigger", "control"])
 def test_the_routes_settle(network: Network, has_tie: bool) -> None:
     router, reflector, client = routers = [Kestrel(network) for _ in range(3)]
     router.more_config = "[[policy.preferred]]\nset_preference = 200\n"
@@ -44,5 +41,4 @@ def test_the_routes_settle(network: Network, has_tie: bool) -> None:
     changes, updates = router.summary()["changes"], len(customer.session.updates)
     time.sleep(5)
     later = router.summary()["changes"], len(customer.session.updates)
-    with symptom():
-        assert later == (changes, updates)
+    assert later == (changes, updates)
