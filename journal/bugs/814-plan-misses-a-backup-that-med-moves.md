@@ -1,4 +1,4 @@
-# `plan` missed a backup that the MED rule moves (open)
+# `plan` missed a backup that the MED rule moves
 
 **Found by:** a model testing the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause:** `Forecast::has_same_second_choices` compares each offer and profile, but not the rule that ranks the offers.
 
-**Attempt:** [The patch](../experiments/plan-follows-the-med-rule.patch) compares that rule too, and passed the test and its control once. It is not applied, since no other test was run with it and nobody has tried to break it.
+**Fix:** It compares that rule too.
 
-**Test:** `tests/system/operations/test_plan_misses_a_backup_that_med_moves.py`, which is marked.
+**Test:** `tests/system/operations/test_plan_misses_a_backup_that_med_moves.py`, which failed before.
+
+**Cost:** A plan that changes `med` looks at the second choices of every prefix. That was not timed.

@@ -488,6 +488,10 @@ void Forecast::count_for_newcomers(const Sample& sample, PrefixMask prefixes) {
 // Whether each of the offers that a neighbor could get in its place, or beside it, stays as it is.
 bool Forecast::has_same_second_choices(const Sample& sample) const {
   if (!sample.live) return true;
+  const Source& now = before_.table().sources[local_slot];
+  if (now.compares_all_meds != settings_.meds.compares_all ||
+      now.removes_meds != settings_.meds.removes)
+    return false;
   if (has_takers_of_paths_) {
     return std::ranges::all_of(std::span{intakes_}.first(intake_count_), [&](const Intake& intake) {
       return intake.unchanged && (intake.slot == local_slot ||

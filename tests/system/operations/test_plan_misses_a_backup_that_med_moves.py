@@ -2,7 +2,6 @@
 
 from harness import wire
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -28,11 +27,9 @@ def plan_and_reload(network: Network, is_backup: bool) -> None:
     kestrel.reload()
     wait_equal(border.routes, {PREFIX: (64502,)})
     altered = [line["advertised_changed"] for line in plan if line["kind"] == "neighbor"]
-    with symptom():
-        assert altered == [1]
+    assert altered == [1]
 
 
-@known_race("bug 814")
 def test_plan_misses_a_backup_that_med_moves(network: Network) -> None:
     plan_and_reload(network, True)
 
