@@ -1,4 +1,4 @@
-# A rollback put a range's disabled neighbor back into service (mended in part)
+# A rollback put a range's disabled neighbor back into service (open)
 
 **Found by:** a model testing the operator's tools.
 
@@ -6,8 +6,6 @@
 
 **Cause:** In the first case `NeighborOrders::drop_superseded` takes the caller, whose OPEN was refused, for the old neighbor, and drops its order. In the second, `Roster::add_callers` gives the range's place to the newcomer's session, and an order cannot outlive its neighbor.
 
-**Fix:** A range's caller of another AS no longer supersedes the order. That mends the first case, at no cost that we know of.
+**Attempt:** [The patch](../experiments/order-outlives-a-refused-caller.patch) keeps the order if a range's caller has another AS. In one run it mended the first case, and the second still failed. It is not applied, since no other test was run with it and nobody has tried to break it. The second case needs orders that are kept by address, as penalties are, and that was not built.
 
-**Still open:** The second case still failed with that change. It needs orders that are kept by address, as penalties are, and that was not built.
-
-**Test:** `tests/system/operations/test_rollback_returns_a_disabled_caller_to_service.py`. The first case failed before, and the second is marked.
+**Test:** `tests/system/operations/test_rollback_returns_a_disabled_caller_to_service.py`, which is marked.

@@ -33,10 +33,6 @@ void NeighborOrders::drop_superseded(const Router& router) {
   for (const auto& [neighbor, place] : match(router)) {
     if (!neighbor->config().enabled) continue;
     Entry& entry = entries_[place];
-    // A range's caller of another AS is not the neighbor that had the order.
-    if (neighbor->config().range && entry.order != Order::none &&
-        neighbor->config().session.asn != entry.config.session.asn)
-      continue;
     const Penalty present = neighbor->penalty();
     const bool has_only_waited =
         present.offence && entry.penalty && entry.penalty->offence == present.offence;

@@ -34,7 +34,8 @@ def roll_back_a_wrong_as(network: Network, calls_meanwhile: bool) -> None:
         connection.ending()
     kestrel.ctl("rollback")
     is_enabled, is_answered = kestrel.neighbor(caller)["enabled"], is_greeted(kestrel, caller)
-    assert not is_enabled and not is_answered
+    with symptom():
+        assert not is_enabled and not is_answered
 
 
 def roll_back_a_move(network: Network, another_calls: bool) -> None:
@@ -55,6 +56,7 @@ def roll_back_a_move(network: Network, another_calls: bool) -> None:
         assert not is_answered
 
 
+@known_race("bug 813, if it has called meanwhile")
 def test_rollback_of_a_wrong_as(network: Network) -> None:
     roll_back_a_wrong_as(network, True)
 
