@@ -24,6 +24,10 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 - Not tried: silences a moment apart at two providers of two routers each; a second withdrawal, or four providers in step, with full tables; a swamped router with filters at full size.
 - A stop or a drain on a crowded host may pause its own GRACEFUL_SHUTDOWN tags, by [giving way](giving-way.md).
 - After six health checks that read our OPEN, a restarting neighbor's first call gets a Cease. Whether other makes keep our stale routes then was not tried.
+- Two reflectors that lower each other's spares ([810](bugs/810-reflectors-count-down.md)) sent 2.5 million UPDATEs for 5,000 prefixes at preference 1,000, and rested within 10 s (seen). A full table would probably break promise 3.
+- Behind another make's ADD-PATH reflector that raises a customer's route from 300 to 500, a spare border that gives its own 400 may make a loop (by reading).
+- In a customer's drain with two tiers of ADD-PATH reflectors, a provider got a withdrawal, the route again, and another withdrawal (seen).
+- An upgrade's state can be many times the resident memory, so a control group may kill the daemon.
 
 ## Catalogs
 
@@ -75,7 +79,7 @@ These come from reading, and were not run.
 - Worklists' scratch space does not count spare heap, so it may stay small after a neighbor was closed for memory.
 - Sixteen stalled scrapes each keep a whole response, which is megabytes with thousands of neighbors.
 - Reloads that ran out of memory over JSON lists of origins aborted over a wider range of free room than in 0.3.0, until [268](bugs/268-refused-list-of-origins-aborts.md) was fixed. Why it was wider was not traced.
-- No test has run under a real control group. Only the group's files are imitated, and the peak is compared with them.
+- The tests only imitate a control group's files. [One check by hand](installed-package.md) used a real one.
 
 ## Looked into
 
@@ -105,7 +109,7 @@ These come from reading, and were not run.
 - The lab once blamed a session between two BIRDs for a reset, as it came back on a crowded host. Both last logged a collision, and the logs are lost. The lab excuses only a collision that ends within 2 s,
   and BIRD has been seen to take 1.3 s, so the verdict may be false. Ten resets of a member among 40 BIRDs did not show it again.
 - [Two seeds](simulator-seeds.md#the-failures) still fail, and the cause behind [another](reading-the-checks.md#seeds-that-failed) is not mended.
-- The last tests of the operator's tools left out the package and its unit, packets during a drain, ranges and suspect links under `plan`, the expiry of RPKI records, and full tables.
+- The last tests of the operator's tools left out packets during a drain, ranges and suspect links under `plan`, the expiry of RPKI records, and full tables.
 - The random meshes did not try FRR, `[fib]`, 900,000 prefixes, a slow reader's third lap while catalogs are dropped, or the watch for oscillations under ordinary flapping.
 - Simulator seed `--meds` 7717002510 once left a stuck reader with a lost route. It passes at 0b9a948f, and the commit at which it failed is no longer in the repository, so it could not be traced.
 - `DISABLED_LongRepairs` passes, but only because mute sources are now allowed 5 s. It no longer shows that their waits add up to more than 1.5 s.

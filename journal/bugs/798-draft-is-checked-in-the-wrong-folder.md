@@ -11,3 +11,5 @@
 **Test.** `tests/system/operations/test_draft_is_checked_in_the_wrong_folder.py`, which failed before.
 
 **Cost.** Errors in such a draft name that file, with the draft's line numbers.
+
+**A regression.** A model testing the fix found that errors then named the file in service, with the draft's line. The draft is now parsed as `(draft) NAME` in that file's folder. `test_the_error_names_the_draft` failed before.

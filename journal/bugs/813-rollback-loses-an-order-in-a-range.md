@@ -6,6 +6,7 @@
 
 **Cause:** In the first case `NeighborOrders::drop_superseded` takes the caller, whose OPEN was refused, for the old neighbor, and drops its order. In the second, `Roster::add_callers` gives the range's place to the newcomer's session, and an order cannot outlive its neighbor.
 
-**Attempt:** [The patch](../experiments/order-outlives-a-refused-caller.patch) keeps the order if a range's caller has another AS. In one run it mended the first case, and the second still failed. It is not applied, since no other test was run with it and nobody has tried to break it. The second case needs orders that are kept by address, as penalties are, and that was not built.
+**Attempt:** [The patch](../experiments/order-outlives-a-refused-caller.patch) keeps the order if a range's caller has another AS. It mended the first case, and the second still failed. We applied it and undid it: the configured AS also differs for the very same neighbor, so a rollback disabled one that the operator had enabled again.
+Skipping only a caller that has never had a session was not tried. The second case needs orders that are kept by address, as penalties are, and that was not built.
 
 **Test:** `tests/system/operations/test_rollback_returns_a_disabled_caller_to_service.py`, which is marked.

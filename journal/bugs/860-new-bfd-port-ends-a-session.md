@@ -15,3 +15,5 @@ A session therefore takes packets only at its own port.
 **Test:** `test_bfd_changes.py` no longer skips the reload, and `test_kestrels_agree_on_a_new_port` changes both ends in either order, with one or two neighbors. Each half of the fix has cases that failed without it.
 
 **Cost:** The old port stays open until then. Nothing was measured.
+
+**Still open:** A move from the default to 4784 still ends the session if there is a second neighbor, probably since the default listens at 3784 and 4784 alike. No fix was tried. `test_move_to_the_multihop_port.py` is marked.

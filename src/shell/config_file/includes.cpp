@@ -112,8 +112,9 @@ PrefixListSizes take_in_includes(toml::table& root, std::size_t room,
   if (draft) {
     // Relative paths start at the folder of the name under which it is parsed.
     const bool is_beside = is_replaced(draft->file.parent_path() / draft->replaced.filename());
+    const std::string label = "(draft) " + draft->file.filename().string();  // for errors
     merge(root, parse_toml(TextFile{draft->file}.read_all(room),
-                           is_beside ? draft->file : draft->replaced));
+                           is_beside ? draft->file : draft->replaced.parent_path() / label));
   }
   return sizes;
 }

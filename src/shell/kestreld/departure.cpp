@@ -13,13 +13,13 @@ constexpr Duration poll_interval = Milliseconds{20};
 // A large exchange's clients hold gigabytes of routes, and each of those is sent again.
 Duration time_for_sending(const Router& router) {
   constexpr std::size_t large_exchange = 10'000'000;
-  constexpr Duration time_to_converge = Seconds{60};  // promise 3; systemd waits for 90 s
+  constexpr Duration at_a_large_one = Seconds{50};  // so the whole stop fits promise 3's 60 s
   std::size_t held_by_clients = 0;
   for (const auto& neighbor : router.neighbors()) {
     if (neighbor->config().session.relationship == Relationship::route_server_client)
       held_by_clients += neighbor->advertised();
   }
-  return held_by_clients > large_exchange ? time_to_converge : longest_sending;
+  return held_by_clients > large_exchange ? at_a_large_one : longest_sending;
 }
 
 }  // namespace

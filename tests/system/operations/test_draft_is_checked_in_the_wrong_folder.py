@@ -1,5 +1,7 @@
 """`--check --draft` judges a draft by the lists beside the file that it is to replace."""
 
+import pytest
+
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.paths import KESTRELD
@@ -27,3 +29,16 @@ def test_draft_is_checked_in_the_wrong_folder(network: Network) -> None:
 
 def test_draft_is_checked_in_the_wrong_folder_control(network: Network) -> None:
     check_before_and_after(network, "members")
+
+
+@pytest.mark.parametrize("draft_folder", ["staging", "members"], ids=["trigger", "control"])
+def test_the_error_names_the_draft(network: Network, draft_folder: str) -> None:
+    kestrel = Kestrel(network, include="members/*.toml")
+    member = kestrel.host.folder / "members/a.toml"
+    draft = kestrel.host.folder / draft_folder / "a.draft"
+    for file in member, draft:
+        file.parent.mkdir(exist_ok=True)
+    member.write_text("")
+    draft.write_text('[[neighbor]]\naddress = "10.0.0.2"\nasn = "x"\n')
+    check = (KESTRELD, "--check", "--config", kestrel.write_config(), "--draft", member, draft)
+    assert "a.draft:3" in kestrel.host.attempt(*check).stderr

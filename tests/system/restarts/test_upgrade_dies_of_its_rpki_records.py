@@ -18,7 +18,7 @@ ROAS = 1_100_000
 MIB = 1 << 20
 
 
-def upgrade_with_ever_more_room(network: Network, first_room: int) -> None:
+def upgrade_with_ever_more_room(network: Network, first_room: int, step: int) -> None:
     """Each refusal is answered by raising the limit a little."""
     kestrel, cache = Upgradable(network, hold_time=90), ScriptedCache(network)
     kestrel.more_config = (f'[rpki]\ncaches = ["{cache.endpoint}"]\n'
@@ -31,13 +31,13 @@ def upgrade_with_ever_more_room(network: Network, first_room: int) -> None:
     kestrel.wait_settled()
     status = Path(f"/proc/{kestrel.process.pid}/status").read_text()
     limit = (int(re.findall(r"VmData:\s*(\d+)", status)[0]) << 10) + first_room
-    for _ in range(100):
+    for _ in range(300):
         resource.prlimit(kestrel.process.pid, resource.RLIMIT_DATA, (limit, resource.RLIM_INFINITY))
         time.sleep(1.1)  # it reads its limits each second
         kestrel.summary()
         if "running program carries on" not in kestrel.attempt("upgrade").stderr:
             break
-        limit += 16 * MIB
+        limit += step
     time.sleep(2)
     assert kestrel.process.poll() is None, kestrel.log()[-300:]
     assert "upgraded; routing paused" in kestrel.log()
@@ -45,5 +45,5 @@ def upgrade_with_ever_more_room(network: Network, first_room: int) -> None:
 
 
 @pytest.mark.memory
-def test_upgrade_dies_of_its_rpki_records(network: Network) -> None:
-    upgrade_with_ever_more_room(network, 104 * MIB)
+def test_upgrade_dies_of_its_rpki_records(network: Network, full_size: bool) -> None:
+    upgrade_with_ever_more_room(network, 104 * MIB, (2 if full_size else 16) * MIB)

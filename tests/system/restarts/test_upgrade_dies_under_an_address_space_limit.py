@@ -36,12 +36,12 @@ def upgrade_with_ever_more_room(network: Network, first_room: int) -> None:
     kestrel.wait_settled()
     status = Path(f"/proc/{kestrel.process.pid}/status").read_text()
     limit = (int(re.findall(r"VmSize:\s*(\d+)", status)[0]) << 10) + first_room
-    for _ in range(100):
+    for _ in range(300):
         resource.prlimit(kestrel.process.pid, resource.RLIMIT_AS, (limit, resource.RLIM_INFINITY))
         answer = kestrel.attempt("upgrade").stderr
         if "running program carries on" not in answer:
             break
-        limit += 4 * MIB if "reading the state" in answer else MIB
+        limit += 4 * MIB if "reading the state" in answer else MIB // 2
     time.sleep(2)
     assert kestrel.process.poll() is None, kestrel.log()[-300:]
     assert "upgraded; routing paused" in kestrel.log()

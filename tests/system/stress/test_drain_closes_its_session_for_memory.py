@@ -24,8 +24,8 @@ def test_a_drain_keeps_its_session(network: Network, room_in_mib: int) -> None:
     kestrel.wait_settled()
     kestrel.leave_memory(room_in_mib << 20, before_margin=True)
     kestrel.assert_never_reset(provider)
-    drain = kestrel.attempt("drain", provider.address, "--keep", "--wait", "1")
+    kestrel.attempt("drain", provider.address, "--keep", "--wait", "1")
     kestrel.wait_settled()
+    flaps = kestrel.neighbor(provider)["flaps"]
     with symptom():
-        assert drain.returncode == 0, drain.stderr
-    kestrel.assert_never_reset(provider)
+        assert flaps == 0

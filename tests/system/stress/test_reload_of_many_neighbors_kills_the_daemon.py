@@ -25,12 +25,15 @@ def reload_with_ever_more_room(network: Network, first_room: int) -> None:
     kestrel.neighbors += [{"address": f"10.1.{n // 250}.{n % 250 + 1}", "asn": 1000 + n,
                            "relationship": "peer"} for n in range(NEIGHBORS)]
     kestrel.write_config()
-    while "not enough memory" in kestrel.attempt("reload").stderr:
+    for _ in range(200):
+        if "not enough memory" not in kestrel.attempt("reload").stderr:
+            break
         limit, most = resource.prlimit(kestrel.process.pid, resource.RLIMIT_DATA)
         resource.prlimit(kestrel.process.pid, resource.RLIMIT_DATA, (limit + MIB, most))
         time.sleep(1.2)  # it reads its limits each second
     time.sleep(3)
     assert kestrel.process.poll() is None, kestrel.log()[-300:]
+    assert kestrel.summary()["neighbors"] == NEIGHBORS + 1
     kestrel.assert_never_reset(provider)
 
 

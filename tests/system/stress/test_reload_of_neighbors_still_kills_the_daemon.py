@@ -34,10 +34,13 @@ def test_the_reload_is_refused_or_survived(network: Network, change: str) -> Non
     kestrel.leave_memory(MIB, before_margin=True)
     kestrel.neighbors[1:] = many
     kestrel.write_config()
-    while "not enough memory" in kestrel.attempt("reload").stderr:
+    for _ in range(200):
+        if "not enough memory" not in kestrel.attempt("reload").stderr:
+            break
         limit, most = resource.prlimit(kestrel.process.pid, resource.RLIMIT_DATA)
-        resource.prlimit(kestrel.process.pid, resource.RLIMIT_DATA, (limit + 2 * MIB, most))
+        resource.prlimit(kestrel.process.pid, resource.RLIMIT_DATA, (limit + MIB, most))
         time.sleep(1.2)  # it reads its limits each second
     time.sleep(3)
     assert kestrel.process.poll() is None
+    assert kestrel.summary()["neighbors"] == NEIGHBORS + 1
     kestrel.assert_never_reset(provider)
