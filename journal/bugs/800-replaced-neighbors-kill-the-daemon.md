@@ -6,8 +6,11 @@
 
 **Cause.** The estimate takes a neighbor for known if its address is. By reading, it also leaves out the copy of all settings that the kernel's table makes.
 
-**Fix.** The estimate matches neighbors as the reload itself does, and counts that copy. A first version asked the roster, which copies all settings, and so might have refused the reload that mends a shortage.
+**Fix.** A neighbor counts as known only if one with its address, port and AS is running, and each of those counts once. The kernel's copy is counted too.
+
+**Attempts that failed.** Asking the roster copies all settings, and so might refuse the reload that mends a shortage. Matching neighbors as the reload does is quadratic:
+a model testing it found that changing 16,000 neighbors then held up a withdrawal for 21 s, in place of 7. `test_reload_of_many_neighbors_misses_the_deadline.py` keeps that case.
 
 **Test.** `tests/system/stress/test_reload_of_neighbors_still_kills_the_daemon.py`. Its three cases failed before.
 
-**Cost.** A reload matches its neighbors once more, which is quadratic in those that change. It was not timed.
+**Cost.** A neighbor whose port or address changes counts as new, although the reload may keep it. Nothing was timed.

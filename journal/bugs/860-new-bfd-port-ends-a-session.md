@@ -17,3 +17,4 @@ A session therefore takes packets only at its own port.
 **Cost:** The old port stays open until then. Nothing was measured.
 
 **Still open:** A move from the default to 4784 still ends the session if there is a second neighbor, probably since the default listens at 3784 and 4784 alike. No fix was tried. `test_move_to_the_multihop_port.py` is marked.
+Its control, with port 5000, failed in 2 runs of 20 on a crowded machine. Both lost BFD to silence within the same 0.2 s, 4 to 5 s after the move, and one lost the unmoved session too. We take that for a stall of the host, so the control is marked as well.

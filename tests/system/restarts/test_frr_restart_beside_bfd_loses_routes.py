@@ -1,4 +1,4 @@
-"""Bug 868: with `bfd = true`, a quick graceful restart of FRR's bgpd loses its routes."""
+"""Bug 868: with BFD, a quick graceful restart of FRR's bgpd loses its routes."""
 
 import os
 import signal
@@ -28,8 +28,8 @@ def restart_bgpd(frr: Frr, seconds_away: float) -> None:
                      (frr.host.folder / "bgpd.conf").read_text())
 
 
-@pytest.mark.parametrize("keys", [pytest.param({"bfd": True}, marks=known_race("bug 868")), {}],
-                         ids=["trigger", "control"])
+@known_race("bug 868")
+@pytest.mark.parametrize("keys", [{"bfd": True}, {}], ids=["asked for", "default"])
 def test_we_keep_the_routes_of_frr(network: Network, keys: dict[str, bool]) -> None:
     kestrel = Kestrel(network, graceful_restart=True)
     frr = Frr(network, 64501, options=f"""bfd

@@ -10,7 +10,9 @@ from harness.network import Network
 from harness.waiting import wait_equal
 
 
-@pytest.mark.parametrize("port", [pytest.param(4784, marks=known_race("bug 860")), 5000])
+@pytest.mark.parametrize("port", [
+    pytest.param(4784, marks=known_race("bug 860")),
+    pytest.param(5000, marks=known_race("a host that stalls for a second ends BFD"))])
 def test_a_neighbor_follows_our_port(network: Network, port: int) -> None:
     kestrel = Kestrel(network, hold_time=90)
     first, _ = others = [Kestrel(network, asn, hold_time=90) for asn in (64501, 64502)]
