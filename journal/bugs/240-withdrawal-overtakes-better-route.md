@@ -16,3 +16,6 @@ In a chain of 200 routers with 10,000 prefixes, two cuts were repaired in 0.41 a
 **Left:** It is a timer. A third router that hears of the winner later than that is still left without an offer.
 
 **On the new core:** The beaten route [stays installed](new-stays-that-cross.md) instead, and only where a preference tells two like exits apart. So the mesh's returns no longer pay for it. No invariant would do, since a router cannot know what a third has heard.
+
+**Still open:** A peer's route that a customer's beats gets no stay, so a third router can withdraw the prefix for as long as the winner is late. A model checking the promises saw 3 to 380 ms.
+c543695c passes that case. No fix was tried. `test_beaten_peer_route_leaves_a_gap.py` is marked.
