@@ -2,12 +2,15 @@
 
 import os
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.kestrel import Kestrel
 from harness.known_bugs import KnownBug, symptom
 from harness.network import Network
+from harness.threads import frozen_thread
 
 
 def test_a_thread_that_outlives_its_test_cannot_enter_the_next_ones_host() -> None:
@@ -30,3 +33,13 @@ def test_a_known_bugs_symptom_does_not_hide_the_daemons_death(dies: bool) -> Non
         with symptom():
             assert routes
     assert failure.type is (AssertionError if dies else KnownBug)
+
+
+def test_the_log_has_every_line_although_its_disk_is_slow(network: Network) -> None:
+    kestrel = Kestrel(network)
+    kestrel.start()
+    with ThreadPoolExecutor() as pool, frozen_thread(kestrel.process.pid, "log"):
+        kestrel.reload()
+        log = pool.submit(kestrel.log)
+        time.sleep(1)
+    assert "reloaded" in log.result()

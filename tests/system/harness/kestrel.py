@@ -15,6 +15,7 @@ from typing import Any
 from .network import Command, Network
 from .paths import KESTRELCTL, KESTRELD
 from .router import AsPath, Router
+from .threads import is_at_work
 from .waiting import PATIENCE, wait_equal, wait_for
 
 Record = dict[str, Any]
@@ -120,6 +121,10 @@ class Kestrel(Router):
                 neighbor
 
     def log(self) -> str:
+        """All that it has logged so far. A thread writes the file, and lags if the disk is busy."""
+        for process in self.host.processes:
+            if process.returncode is None:
+                wait_for(lambda: not is_at_work(process.pid, "log"), "the log to be written")
         return self.host.log.read_text()
 
     def memory_kib(self) -> int:

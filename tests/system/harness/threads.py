@@ -26,8 +26,19 @@ def threads_named(process: int, name: str) -> set[int]:
     return found
 
 
+def _state(thread: int) -> str:
+    return Path(f"/proc/{thread}/status").read_text().split("\nState:\t")[1][0]
+
+
 def is_asleep(thread: int) -> bool:
-    return "\nState:\tS" in Path(f"/proc/{thread}/status").read_text()
+    return _state(thread) == "S"
+
+
+def is_at_work(process: int, name: str) -> bool:
+    """A thread of that name runs, or waits for a core, a disk or frozen_thread()."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # it has just ended
+        return any(_state(thread) in "RDt" for thread in threads_named(process, name))
+    return False
 
 
 def frozen_thread(process: int, name: str) -> contextlib.AbstractContextManager[None]:

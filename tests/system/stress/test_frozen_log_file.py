@@ -19,7 +19,7 @@ def test_routing_goes_on_while_the_log_is_not_written(network: Network) -> None:
         for prefix in prefixes:
             kestrel.ctl("announce", prefix)
         wait_equal(lambda: set(customer.routes()), prefixes)
-        assert "announced" not in kestrel.log()
+        assert "announced" not in kestrel.host.log.read_text()
 
     wait_equal(lambda: kestrel.log().count(": announced"), len(prefixes))
     kestrel.assert_never_reset(customer)
