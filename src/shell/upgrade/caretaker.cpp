@@ -26,16 +26,6 @@ void send_more(const Socket& socket) {
   send(socket.descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
 }
 
-void keep_alive(const std::stop_token& stop, std::span<const Socket> sockets, Instant frozen_at) {
-  std::mutex mutex;
-  std::condition_variable_any alarm;
-  for (std::unique_lock lock{mutex};;) {
-    const Instant due = frozen_at + ((Clock::now() - frozen_at) / interval + 1) * interval;
-    if (alarm.wait_until(lock, stop, due, [&] { return stop.stop_requested(); })) return;
-    std::ranges::for_each(sockets, send_more);
-  }
-}
-
 }  // namespace
 
 Bytes still_unsent(const Socket& socket) {
@@ -44,7 +34,27 @@ Bytes still_unsent(const Socket& socket) {
   return keepalive().subspan((sent - socket.unsent.size() - 1) % header_size + 1);
 }
 
-Caretaker::Caretaker(std::span<const Socket> sockets, Instant frozen_at)
-    : thread_{keep_alive, sockets, frozen_at} {}
+void send_signs_of_life(std::span<const Socket> sockets) {
+  std::ranges::for_each(sockets, send_more);
+}
+
+Caretaker::Caretaker(std::span<const Socket> sockets, Instant frozen_at) : sockets_{sockets} {
+  send_now();
+  thread_ = std::jthread{[this, frozen_at](const std::stop_token& stop) { run(stop, frozen_at); }};
+}
+
+void Caretaker::send_now() {
+  const std::scoped_lock lock{sending_};
+  send_signs_of_life(sockets_);
+}
+
+void Caretaker::run(const std::stop_token& stop, Instant frozen_at) {
+  std::condition_variable_any alarm;
+  for (std::unique_lock lock{sending_};;) {
+    const Instant due = frozen_at + ((Clock::now() - frozen_at) / interval + 1) * interval;
+    if (alarm.wait_until(lock, stop, due, [&] { return stop.stop_requested(); })) return;
+    send_signs_of_life(sockets_);
+  }
+}
 
 }  // namespace kestrel::upgrade

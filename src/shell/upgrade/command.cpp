@@ -190,11 +190,12 @@ class Command::Attempt {
   }
 
   [[noreturn]] void exec(State& state) const {
-    const Caretaker caretaker{state.sockets, state.frozen_at};
+    Caretaker caretaker{state.sockets, state.frozen_at};
     const FileDescriptor file = make_state_file();
     write_large_parts(file.get(), router_, state);
     // BFD is silent during an exec, which waits for any thread that is inside the kernel.
     const std::unique_lock<std::mutex> kernel_pause = pause_kernel(state.frozen_at);
+    caretaker.send_now();
     daemon_.hand_over_bfd(longest_exec, [&](DaemonParts::SavedBfd bfd) {
       state.bfd = std::move(bfd);
       write_the_rest(file.get(), state);

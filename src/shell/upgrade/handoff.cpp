@@ -134,8 +134,9 @@ SafetyNet::SafetyNet(const Handoff& handoff) {
 
   sigevent event{.sigev_signo = deadline_signal, .sigev_notify = SIGEV_SIGNAL};
   if (timer_create(CLOCK_MONOTONIC, &event, &way_back->timer) != 0) go_back("it can have no timer");
-  set_alarm(handoff.give_up_at);
 }
+
+void SafetyNet::enforce_deadline() { set_alarm(way_back->deadline); }
 
 SafetyNet::~SafetyNet() {
   timer_delete(way_back->timer);

@@ -30,6 +30,9 @@ class SafetyNet {
   SafetyNet(SafetyNet&&) = delete;
   SafetyNet& operator=(SafetyNet&&) = delete;
   ~SafetyNet();
+
+  // The deadline counts only from this call on, and may strike within it.
+  static void enforce_deadline();
 };
 
 }  // namespace kestrel::upgrade

@@ -16,6 +16,11 @@ Takeover::Takeover(Handoff handoff)
       safety_net_{handoff_.failure ? nullptr : std::make_unique<SafetyNet>(handoff_)},
       reader_{handoff_.state_file} {
   State& saved = state();
+  if (safety_net_) {
+    // If we go back at once, the two execs must not add up to one silence.
+    if (Clock::now() >= handoff_.give_up_at) send_signs_of_life(saved.sockets);
+    SafetyNet::enforce_deadline();
+  }
   prctl(PR_SET_NAME, saved.process_name.c_str());
   if (saved.bfd && handoff_.failure) saved.bfd->has_read_no_more = false;  // the failed program has
   if (saved.bfd) bfd_ = std::make_unique<bfd::Service>(*saved.bfd);

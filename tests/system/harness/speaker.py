@@ -77,6 +77,7 @@ class Session:
         self.connection = connection
         self.routes: dict[str, wire.Route] = {}
         self.updates: list[wire.Update] = []  # all that arrived, in order
+        self.keepalives = 0  # that arrived
         self.notification: wire.Notification | None = None
         self.notification_data = b""
         self.ended = threading.Event()
@@ -113,6 +114,8 @@ class Session:
         if kind == wire.NOTIFICATION:
             self.notification_data = body[2:]
             self.notification = wire.Notification(*body[:2])
+        elif kind == wire.KEEPALIVE:
+            self.keepalives += 1
         elif kind == wire.UPDATE:
             update = wire.parse_update(body, self._speaker.four_byte, self._speaker.afis_with_ids)
             for prefix in update.withdrawn:
