@@ -16,5 +16,7 @@ A session therefore takes packets only at its own port.
 
 **Cost:** The old port stays open until then. Nothing was measured.
 
-**Still open:** A move from the default to 4784 still ends the session if there is a second neighbor, probably since the default listens at 3784 and 4784 alike. No fix was tried. `test_move_to_the_multihop_port.py` is marked.
-Its control, with port 5000, failed in 2 runs of 20 on a crowded machine. Both lost BFD to silence within the same 0.2 s, 4 to 5 s after the move, and one lost the unmoved session too. We take that for a stall of the host, so the control is marked as well.
+**The move to 4784** still ended the session if there was a second neighbor. The default listens at 3784 and 4784 alike, so the old session's repeated AdminDown reached the moved one.
+Now a session that has heard its neighbor ignores an AdminDown that names it but comes from another of the neighbor's discriminators.
+`test_move_to_the_multihop_port.py` failed without that, and passed 20 runs of 20 with it, all at once on three cores.
+Its control had once lost BFD to silence in 2 runs of 20, both within the same 0.2 s. That did not recur, and we still take it for a stall of the host.

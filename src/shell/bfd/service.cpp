@@ -134,6 +134,15 @@ void Service::follow_session(std::string_view name, bool is_established) {
   eventfd_write(request_bell_.get(), 1);
 }
 
+void Service::watch_restart(std::string_view name) {
+  const auto found = latest_->mailboxes.find(name);
+  if (found == latest_->mailboxes.end()) return;
+  Mailbox& mailbox = *found->second;
+  mailbox.is_established = mailbox.wants_hail = false;
+  mailbox.wants_watch = true;
+  eventfd_write(request_bell_.get(), 1);
+}
+
 void Service::read_news() {
   silence(news_bell_);
   const std::shared_ptr<const Setup> setup = latest_;  // a report may lead to a new one
@@ -208,6 +217,7 @@ void Service::read_requests() {
   silence(request_bell_);
   for (const auto& [name, mailbox] : setup_->mailboxes) {
     if (mailbox->wants_restart.exchange(false)) speaker_.restart(name, Clock::now());
+    if (mailbox->wants_watch.exchange(false)) speaker_.watch(name);
     if (mailbox->wants_hail.exchange(false)) speaker_.hail(name);
   }
 }

@@ -58,6 +58,8 @@ class Service {
   [[nodiscard]] const Sockets& sockets() const { return latest_->sockets; }
   // Says that the peer's BGP session has come up or has ended.
   void follow_session(std::string_view name, bool is_established);
+  // Says that it has ended, but that BFD is to go on: see Speaker::watch().
+  void watch_restart(std::string_view name);
   // Slows the sessions that nobody asked for, from their next packet on.
   void set_resting(bool is_resting) { is_resting_ = is_resting; }
   // Says that sockets() had no rival at that time. Until then, a silence may be a rival's doing.
@@ -67,6 +69,7 @@ class Service {
   // All that the two threads tell each other about one peer.
   struct Mailbox {
     std::atomic<bool> wants_restart;
+    std::atomic<bool> wants_watch;
     std::atomic<bool> wants_hail;
     std::atomic<bool> is_established;
     std::atomic<bool> has_news;

@@ -24,6 +24,10 @@ Microseconds chosen_transmit(const Packet& packet) {
 
 void Session::receive(const Packet& packet, Instant arrival) {
   if (state_ == State::admin_down) return;
+  // After a move, the neighbor's old session repeats its farewell while the new one runs.
+  if (state_ > State::down && packet.state == State::admin_down && packet.your_discriminator != 0 &&
+      packet.my_discriminator != remote_.my_discriminator)
+    return;
   // A Poll that brings a new interval does not say that the neighbor misses our packets, until it
   // is repeated after two answers. One may have crossed it.
   if (!packet.poll && !packet.final) finals_for_new_pace_ = 0;

@@ -83,7 +83,7 @@ void Speaker::configure(const std::vector<Peer>& peers, Instant now) {
   }
   for (const Peer* peer : wanted | std::views::values) {
     entries_.push_back({.peer = *peer,
-                        .session = {unused_discriminator(), peer->timing},
+                        .session = {discriminator_for(*peer), peer->timing},
                         .single_hop = peer->adjacent,
                         .is_hailed = hailed.contains(peer->name)});
   }
@@ -115,7 +115,7 @@ void Speaker::restart(std::string_view name, Instant now) {
     if (before == State::up || entry.peer.is_optional) {
       entry.session.shut_down();  // so that the neighbor sees no failure
       transmit(entry, now);
-      entry.session = {unused_discriminator(), entry.peer.timing};
+      entry.session = {discriminator_for(entry.peer), entry.peer.timing};
       entry.single_hop = entry.peer.adjacent;
       entry.reported = Heartbeat::absent;
       entry.reported_silence = never;
@@ -163,6 +163,14 @@ void Speaker::hail(std::string_view name) {
   }
 }
 
+void Speaker::watch(std::string_view name) {
+  for (Entry& entry : entries_) {
+    if (entry.peer.name != name) continue;
+    entry.is_hailed = false;
+    entry.first_heard = never;
+  }
+}
+
 void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant arrival) {
   const std::optional<Packet> packet = Packet::decode(bytes);
   Entry* entry = packet ? find(envelope, *packet) : nullptr;
@@ -173,8 +181,14 @@ void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant arrival) {
   // afar touches a running single-hop session (RFC 5881 §5).
   if (before != State::up) entry->single_hop = envelope.single_hop;
   if (entry->single_hop && envelope.ttl != full_ttl) return;
-  entry->first_heard = std::min(entry->first_heard, arrival);
-  if (!entry->is_hailed && arrival < entry->first_heard + entry->peer.head_start_of_bgp) return;
+  // A new session of the other kind may be read ahead of the old one's farewell, at the other port.
+  if (entry->single_hop != envelope.single_hop && packet->your_discriminator == 0 &&
+      packet->state == State::down)
+    return;
+  if (before != State::up) {
+    entry->first_heard = std::min(entry->first_heard, arrival);
+    if (!entry->is_hailed && arrival < entry->first_heard + entry->peer.head_start_of_bgp) return;
+  }
   entry->session.receive(*packet, arrival);
   report_change(*entry, before, arrival);
 }
@@ -232,8 +246,15 @@ void Speaker::index_entries() {
   }
 }
 
-// The generator repeats nothing in two billion draws, and never draws zero.
-std::uint32_t Speaker::unused_discriminator() { return static_cast<std::uint32_t>(random_()); }
+// The generator repeats nothing in two billion draws, and never draws zero or the highest bit.
+std::uint32_t Speaker::discriminator_for(const Peer& peer) {
+  const auto has_taken_it = [&](const Entry& other) {
+    return &other.peer != &peer && other.session.discriminator() == peer.lasting_discriminator;
+  };
+  if (peer.lasting_discriminator && std::ranges::none_of(entries_, has_taken_it))
+    return *peer.lasting_discriminator;
+  return static_cast<std::uint32_t>(random_());
+}
 
 void Speaker::transmit(Entry& entry, Instant now) {
   if (!entry.is_running()) return;

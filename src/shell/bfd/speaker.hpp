@@ -34,6 +34,8 @@ struct Peer {
   bool must_stay = false;
   // How long its packets go unanswered while BGP is not up, so that BGP comes up first if it can.
   Seconds head_start_of_bgp{};
+  // Ours, if a later process must be able to name the session. Its highest bit is set.
+  std::optional<std::uint32_t> lasting_discriminator;
 
   void carry(auto& archive) {
     archive("name", name);
@@ -100,6 +102,9 @@ class Speaker {
   void restart(std::string_view name, Instant now);
   // For when it has come up.
   void hail(std::string_view name);
+  // In place of restart(), while the neighbor restarts gracefully. A session that is up goes on, to
+  // tell if the neighbor dies. A new one gives BGP its head start.
+  void watch(std::string_view name);
   void report_all();
   // While set, the sessions that nobody asked for run slowly.
   void set_resting(bool is_resting) { is_resting_ = is_resting; }
@@ -152,7 +157,7 @@ class Speaker {
   Entry* find(const Envelope& envelope, const Packet& packet);
   [[nodiscard]] Instant next_transmission() const;
   void index_entries();
-  std::uint32_t unused_discriminator();
+  std::uint32_t discriminator_for(const Peer& peer);
   void transmit(Entry& entry, Instant now);
   void report_change(Entry& entry, State before, Instant now);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
 #include <ranges>
 #include <system_error>
 #include <utility>
@@ -51,6 +52,24 @@ bool is_watched(const Neighbor& neighbor) {
   return neighbor.is_restarting() && neighbor.config().bfd == BfdUse::on;
 }
 
+// Whether the neighbor keeps our routes through a crash, and its BFD session for a while too.
+bool may_outlive_us(const NeighborConfig& neighbor) {
+  return neighbor.session.graceful_restart == GracefulRestart::on && neighbor.bfd != BfdUse::off;
+}
+
+// While its session is up, BIRD heeds only the discriminator that it knows. This one is the same
+// in each of our runs until a reboot, and as hard to guess from afar as a random one.
+std::uint32_t lasting_discriminator(const Config& config, const NeighborConfig& neighbor) {
+  static const std::string boot = [] {
+    std::string id;
+    std::ifstream{"/proc/sys/kernel/random/boot_id"} >> id;
+    return id;
+  }();
+  const std::string key = fmt::format("{} {} {} {} {}", boot, to_string(config.id), neighbor.name,
+                                      to_string(neighbor.session.address), neighbor.bfd_port);
+  return static_cast<std::uint32_t>(std::hash<std::string>{}(key)) | 1U << 31U;
+}
+
 std::pair<Address, std::string> place_of(const Neighbor& neighbor) {
   return {neighbor.config().session.address, neighbor.config().session.interface};
 }
@@ -74,6 +93,27 @@ void BfdLink::start(std::unique_ptr<bfd::Service> running) {
   configure();
 }
 
+// After a crash, a neighbor's BFD session with the old process may still be up. If it failed only
+// once BGP was back, it would end that session too, and with it the graceful restart.
+void BfdLink::end_earlier_sessions() const {
+  for (const auto& neighbor : router_.neighbors()) {
+    const NeighborConfig& config = neighbor->config();
+    if (!may_outlive_us(config) || config.session.address.is_unspecified()) continue;
+    const bfd::Peer peer = peer_for(*neighbor);
+    // The neighbor finds the session by our address (RFC 5880 §6.8.6).
+    const bfd::Packet farewell{.diagnostic = bfd::Diagnostic::administratively_down,
+                               .state = bfd::State::admin_down,
+                               .multiplier = peer.timing.multiplier,
+                               .my_discriminator = lasting_discriminator(router_.config(), config),
+                               .desired_transmit = Seconds{1},
+                               .required_receive = Seconds{1}};
+    // If another daemon has the port, the session is that daemon's, and these send nothing.
+    const bfd::Sockets sockets{{peer}, {}};
+    sockets.send(peer, peer.port != 0 ? peer.port : bfd::single_hop_port, farewell);
+    if (peer.port == 0) sockets.send(peer, bfd::multihop_port, farewell);
+  }
+}
+
 void BfdLink::configure() {
   if (outlasts_sessions_) return;
   is_configure_due_ = false;
@@ -88,8 +128,7 @@ void BfdLink::configure() {
   for (const auto& neighbor : router_.neighbors()) {
     known_as_.insert(earlier.extract(place_of(*neighbor)));
     if (running_.contains(neighbor->slot())) {
-      service_->follow_session(neighbor->config().name,
-                               neighbor->is_established() || is_watched(*neighbor));
+      service_->follow_session(neighbor->config().name, neighbor->is_established());
     } else {
       do_without(*neighbor, refusals);
     }
@@ -227,7 +266,10 @@ bfd::Peer BfdLink::peer_for(const Neighbor& neighbor) const {
           .timing = timing_for(config),
           .is_optional = config.bfd != BfdUse::on,
           .must_stay = depends_on_bfd(neighbor),
-          .head_start_of_bgp = head_start_of_bgp};
+          .head_start_of_bgp = head_start_of_bgp,
+          .lasting_discriminator = may_outlive_us(config) ? std::optional{lasting_discriminator(
+                                                                router_.config(), config)}
+                                                          : std::nullopt};
 }
 
 void BfdLink::changed(const bfd::Change& change) {
@@ -269,7 +311,8 @@ void BfdLink::neighbor_up(const Neighbor& neighbor) {
   if (neighbor.config().bfd == BfdUse::off) return;
   const bfd::Peer peer = peer_for(neighbor);
   const auto running = running_.find(neighbor.slot());
-  if (running != running_.end() && running->second == peer) {
+  // Back from a restart, FRR is about to make its BFD session anew, as in its first BGP session.
+  if (running != running_.end() && running->second == peer && !neighbor.is_restarting()) {
     service_->follow_session(peer.name, true);
   } else {
     configure_soon();
@@ -285,7 +328,10 @@ void BfdLink::configure_soon() {
 
 void BfdLink::neighbor_down(const Neighbor& neighbor) {
   if (outlasts_sessions_) return;
-  if (service_) service_->follow_session(neighbor.config().name, is_watched(neighbor));
+  if (service_) {
+    const std::string& name = neighbor.config().name;
+    is_watched(neighbor) ? service_->watch_restart(name) : service_->follow_session(name, false);
+  }
   if (carried_on_.contains(neighbor.slot())) configure_soon();
 }
 

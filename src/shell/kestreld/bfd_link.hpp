@@ -17,6 +17,8 @@ class BfdLink : private NeighborObserver {
  public:
   BfdLink(EventLoop& loop, Router& router, LinkLookup& links);
 
+  // Call before start(), except in an upgrade.
+  void end_earlier_sessions() const;
   // Call first, with the service that has run through an upgrade, if any.
   void start(std::unique_ptr<bfd::Service> running = nullptr);
   [[nodiscard]] std::optional<bfd::Service::Saved> save() const {

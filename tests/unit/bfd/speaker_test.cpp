@@ -125,6 +125,60 @@ TEST_F(TwoSpeakers, DetectionUsesTheNeighborsMultiplierAndTheSlowerInterval) {
   EXPECT_EQ(east.failed_at - last_heard, 2500ms);
 }
 
+TEST_F(TwoSpeakers, AWatchedSessionGoesOnButItsSuccessorWaitsForBgp) {
+  to_west.head_start_of_bgp = 4s;
+  start();
+  east.speaker.hail("west");
+  run(10s);
+  east.speaker.watch("west");
+  run(10s);
+  ASSERT_EQ(east.state, State::up);
+  EXPECT_THAT(east.failures, IsEmpty());
+
+  west.speaker.restart("east", now);
+  run(3s);
+  EXPECT_NE(west.state, State::up);
+  east.speaker.hail("west");
+  run(2s);
+  EXPECT_EQ(west.state, State::up);
+}
+
+TEST_F(TwoSpeakers, TheFarewellOfAnEarlierSessionDoesNotEndItsSuccessor) {
+  start();
+  west.speaker.restart("east", now);
+  const Sent farewell = west.sent.back();
+  ASSERT_EQ(farewell.packet.state, State::admin_down);
+  run(3s);
+  ASSERT_EQ(west.state, State::up);
+  west.outbox.push_back(farewell);
+  run(3s);
+  EXPECT_THAT(west.failures, IsEmpty());
+}
+
+TEST_F(TwoSpeakers, ASessionAtTheOtherPortMayOvertakeTheFarewell) {
+  start();
+  to_east.port = multihop_port;
+  west.speaker.configure({to_east}, now);
+  west.speaker.advance(now);
+  ASSERT_THAT(west.outbox, testing::SizeIs(2));
+  std::swap(west.outbox.front(), west.outbox.back());
+  deliver(west, east);
+  EXPECT_EQ(east.state, State::down);
+  EXPECT_THAT(east.failures, IsEmpty());
+}
+
+TEST_F(TwoSpeakers, ALastingDiscriminatorServesEachSessionOfOnePeerOnly) {
+  to_west.lasting_discriminator = 0x8000'0001;
+  start();
+  east.speaker.restart("west", now);
+  Peer twin = to_west;
+  twin.name = "north";
+  twin.address = address("10.0.0.3");
+  east.speaker.configure({to_west, twin}, now);
+  EXPECT_EQ(east.speaker.entries().at(0).session.discriminator(), 0x8000'0001);
+  EXPECT_NE(east.speaker.entries().at(1).session.discriminator(), 0x8000'0001);
+}
+
 TEST_F(TwoSpeakers, TurningBfdOffIsNoFailure) {
   start();
   west.speaker.configure({}, now);
