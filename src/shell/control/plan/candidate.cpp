@@ -64,6 +64,17 @@ void compare_origination(const Config& running, Candidate& candidate) {
   candidate.own_changes = own_changes(running, config, std::move(changed));
 }
 
+// Relative paths start at the file's folder, and must come out as they will in a reload.
+std::filesystem::path spelled_like(const std::filesystem::path& own,
+                                   const std::filesystem::path& path) {
+  namespace fs = std::filesystem;
+  std::error_code missing;
+  if (fs::equivalent(path, own, missing)) return own;
+  const bool is_beside =
+      fs::equivalent(fs::absolute(path).parent_path(), fs::absolute(own).parent_path(), missing);
+  return is_beside ? own.parent_path() / path.filename() : path;
+}
+
 }  // namespace
 
 std::shared_ptr<const Candidate> CandidateReader::read(const std::filesystem::path& path,
@@ -76,8 +87,8 @@ std::shared_ptr<const Candidate> CandidateReader::read(const std::filesystem::pa
   if (!run_if_memory_allows([&] { candidate->live.set_host_routes(from_host); }))
     throw CommandError{"there is not enough memory for a plan"};
   while (candidate->live.has_changes()) candidate->live.take_change();
-  const auto load = [candidate, path, running = std::move(running)] {
-    if (auto loaded = load_config(path, {}, running.get())) {
+  const auto load = [candidate, path, own = daemon_.config_path, running = std::move(running)] {
+    if (auto loaded = load_config(spelled_like(own, path), {}, running.get())) {
       keep_emptied_client_lists(*running, *loaded);
       candidate->config = std::make_shared<const Config>(std::move(*loaded));
       try {

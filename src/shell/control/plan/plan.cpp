@@ -239,17 +239,6 @@ class Plan {
   bool is_told_ = false;
 };
 
-// Relative paths start at the file's folder, and must come out as they will in a reload.
-std::filesystem::path spelled_like(const std::filesystem::path& own,
-                                   const std::filesystem::path& path) {
-  namespace fs = std::filesystem;
-  std::error_code missing;
-  if (fs::equivalent(path, own, missing)) return own;
-  const bool is_beside =
-      fs::equivalent(fs::absolute(path).parent_path(), fs::absolute(own).parent_path(), missing);
-  return is_beside ? own.parent_path() / path.filename() : path;
-}
-
 }  // namespace
 
 Answer plan(const Router& router, const DaemonHooks& daemon, CandidateReader& reader,
@@ -257,8 +246,8 @@ Answer plan(const Router& router, const DaemonHooks& daemon, CandidateReader& re
   const bool shows_all = request.take_flag("--all");
   const std::filesystem::path path = request.at_end() ? daemon.config_path : request.take("FILE");
   request.expect_end();
-  auto candidate = reader.read(spelled_like(daemon.config_path, path), router.settings().config,
-                               router.originator().live().from_host());
+  auto candidate =
+      reader.read(path, router.settings().config, router.originator().live().from_host());
   return std::bind_front(
       &Plan::advance,
       std::make_unique<Plan>(router, daemon, std::move(candidate), request.json, shows_all));
