@@ -109,20 +109,30 @@ void Roster::reconfigure(Instant now) {
     if (!neighbors_[i]) neighbors_[i] = make(wanted[i], now);
   }
   for (std::size_t i = 0; i < wanted.size(); ++i) {
+    const bool was_established = neighbors_[i]->is_established();
     neighbors_[i]->reconfigure(wanted[i], now);
     if (!wanted[i].range) continue;
     next_expiry_ = now + expiry_interval;
-    awaited_ranges_.erase(*wanted[i].range);  // it has a neighbor to wait for
+    if (was_established) awaited_ranges_.insert(*wanted[i].range);
+  }
+  for (const auto& neighbor : neighbors_) {
+    const std::optional<Prefix>& range = neighbor->config().range;
+    if (range && neighbor->is_established()) awaited_ranges_.erase(*range);
   }
   index_addresses();
   note_change();
 }
 
-// A mistyped range has no neighbors that are down, and so would look as if all were well.
+// A mistyped range has no neighbors that are down, or soon forgets them, and so would look as if
+// all were well.
 void Roster::await_ranges(const Neighbors& removed) {
   const Config& config = *parts_.settings.config;
-  awaited_ranges_.clear();
-  bool has_lost_any = false;
+  std::set<Prefix> awaited = std::exchange(awaited_ranges_, {});
+  for (const NeighborConfig& entry : config.neighbors) {
+    if (entry.range && awaited.erase(*entry.range) != 0 && entry.enabled)
+      awaited_ranges_.insert(*entry.range);
+  }
+  bool has_lost_any = !awaited.empty();
   for (const std::unique_ptr<Neighbor>& caller : removed) {
     if (!caller || !caller->config().range || !caller->is_established()) continue;
     has_lost_any = true;

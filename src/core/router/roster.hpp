@@ -46,11 +46,16 @@ class Roster : private NeighborObserver {
     return slot < by_slot_.size() ? by_slot_[slot] : nullptr;
   }
   [[nodiscard]] std::vector<Neighbor*> at(const Address& address) const;
-  // The ranges that the last reload put in place of callers' sessions, until each has had one.
+  // The ranges that a reload left in place of callers' sessions, until each has had one.
   [[nodiscard]] const std::set<Prefix>& awaited_ranges() const { return awaited_ranges_; }
   // Changes whenever a neighbor comes or goes, or its settings may have changed.
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
-  void carry(auto& archive) { archive("back-off of a caller?", penalties_); }
+  void carry(auto& archive) {
+    archive("back-off of a caller?", penalties_);
+    std::vector awaited(awaited_ranges_.begin(), awaited_ranges_.end());
+    archive("awaited range?", awaited);
+    awaited_ranges_.insert(awaited.begin(), awaited.end());
+  }
 
  private:
   void neighbor_up(const Neighbor& neighbor) override;

@@ -4,11 +4,12 @@ import pytest
 
 from harness.kestrel import Kestrel, Record
 from harness.network import Network
+from harness.upgrades import Upgradable
 
 
 def after_editing_a_range(network: Network, edit: Record) -> tuple[Kestrel, Kestrel]:
     """The range had one session. Another range has never had a caller."""
-    kestrel, customer = Kestrel(network), Kestrel(network, 64501)
+    kestrel, customer = Upgradable(network), Kestrel(network, 64501)
     customer.add_neighbor(kestrel, "provider")
     entry = {"range": "10.0.0.0/24", "asn": 64501, "relationship": "customer"}
     kestrel.neighbors = [entry | {"range": "10.9.0.0/24"}, entry]
@@ -21,12 +22,41 @@ def after_editing_a_range(network: Network, edit: Record) -> tuple[Kestrel, Kest
     return kestrel, customer
 
 
-@pytest.mark.parametrize("edit", [{"asn": 64510}, {"range": "10.1.0.0/24"}], ids=["asn", "range"])
-def test_a_typo_is_not_confirmed(network: Network, edit: Record) -> None:
-    kestrel, _ = after_editing_a_range(network, edit)
+def assert_range_is_awaited(kestrel: Kestrel) -> None:
     wait = kestrel.attempt("wait", "established", "--timeout", "2")
     assert wait.returncode != 0 and "has had no session since the reload" in wait.stderr
+
+
+@pytest.mark.parametrize("edit", [{"asn": 64510}, {"range": "10.1.0.0/24"}, {"password": "typo"}],
+                         ids=["asn", "range", "password"])
+def test_a_typo_is_not_confirmed(network: Network, edit: Record) -> None:
+    kestrel, _ = after_editing_a_range(network, edit)
+    assert_range_is_awaited(kestrel)
     kestrel.ctl("rollback")
+    kestrel.ctl("wait", "established")
+
+
+@pytest.mark.parametrize("command, second_range", [
+    ("reload", "10.1.0.0/24"), ("upgrade", "10.1.0.0/24"), ("reload", "10.2.0.0/24")])
+def test_a_typo_is_awaited_until_it_is_mended(network: Network, command: str,
+                                              second_range: str) -> None:
+    kestrel, _ = after_editing_a_range(network, {"range": "10.1.0.0/24"})
+    kestrel.ctl("confirm")
+    kestrel.neighbors[1]["range"] = second_range
+    kestrel.write_config()
+    kestrel.ctl(command)
+    assert_range_is_awaited(kestrel)
+    kestrel.neighbors[1]["range"] = "10.0.0.0/24"
+    kestrel.reload()
+    kestrel.ctl("wait", "established")
+    assert kestrel.summary()["established"] == 1
+
+
+def test_a_range_that_is_given_up_is_not_awaited(network: Network) -> None:
+    kestrel, _ = after_editing_a_range(network, {"range": "10.1.0.0/24"})
+    kestrel.ctl("confirm")
+    del kestrel.neighbors[1]
+    kestrel.reload()
     kestrel.ctl("wait", "established")
 
 

@@ -1,0 +1,13 @@
+# `wait established` forgot a range that had lost every session
+
+**Found by:** a model testing the operator's tools. These are the variants that the fix of bug 862 missed.
+
+**How it showed:** `wait established && confirm` succeeded with no session up, 120 s after a reload had given a range a wrong password. After a mistyped range, it did so at once if a second reload or an upgrade came first.
+
+**Cause:** A caller whose session was only reset stayed a neighbor, so its range was not awaited, and absent callers are forgotten after 120 s. Each reload also began the list of awaited ranges anew, and an upgrade did not hand it over.
+
+**Fix:** A range is awaited from the reload that ends its last session until it has one, or is removed or disabled. If a reload removes it and adds other ranges, those are awaited in its place.
+
+**Test:** `tests/system/operations/test_wait_overlooks_a_range.py`. Four new cases failed before the fix. The password's case checks that the range is awaited, and does not sit out the 120 s; the finder's script does.
+
+**Cost:** A range whose callers never return now fails every later wait, as a listed neighbor that is down does.
