@@ -120,6 +120,13 @@ bool lead_to_one_router(Sources sources, Offer one, Offer other) {
   return (way.first.is_routable() || way.second.link != 0) && way == way_of(other);
 }
 
+// The leader's own route by way of more reflectors may have one of them as its next hop, and that
+// one may share with us. Without such routes, each hop leads to a router whose best route has a
+// higher identifier, or the same and a shorter cluster list, so that no packet comes back.
+bool may_share_after(DecisionStep lost_at) {
+  return lost_at > DecisionStep::cost && lost_at != DecisionStep::cluster_list;
+}
+
 // Control communities only choose among a route server's clients.
 Reach widest_reach_of(Offer offer) {
   return offer.assessment().is_steered() ? Reach::clients : offer.assessment().reach;
@@ -171,7 +178,7 @@ Columns choose_ecmp_set(Offers offers, Sources sources, Column best, unsigned mo
     // With another reach, traffic that a customer's route draws could leave through a provider.
     if (ecmp_set.size() < most && !offer.assessment().discards &&
         widest_reach_of(offer) == widest_reach_of(leader) &&
-        compare_after_med(sources, offer, leader).step > DecisionStep::cost &&
+        may_share_after(compare_after_med(sources, offer, leader).step) &&
         std::ranges::none_of(ecmp_set, is_same_router)) {
       ecmp_set.push_back(one.column);
     }

@@ -50,7 +50,7 @@ inline std::optional<Offer> choose_best(std::span<const Offer> offers,
 }
 
 // The offers that share the traffic, at most `most`: the installed one, and then those that lose to
-// it on a tie-breaker alone, in the decision's order.
+// it on a tie-breaker other than the cluster list, in the decision's order.
 Columns choose_ecmp_set(std::span<const Offer> offers, std::span<const Source> sources, Column best,
                         unsigned most);
 

@@ -268,10 +268,17 @@ std::vector<Address> ecmp_set_of(const Blueprint& router, std::vector<Route> rou
                : "customers";
   };
   if (routes.size() > 1) keep_equals(router, routes, removes_meds);
+  const auto originator = [](const Route& route) {
+    return route.attributes.originator.value_or(route.from->who.id);
+  };
+  const auto is_detour = [&](const Route& route) {
+    return route.attributes.cluster_list.size() > routes.front().attributes.cluster_list.size() &&
+           originator(route) == originator(routes.front());
+  };
   std::vector<Address> hops;
   for (const Route& route : routes) {
     const bool is_new = std::ranges::count(hops, route.attributes.next_hop) == 0;
-    if (is_new && !route.discards && hops.size() < router.multipath &&
+    if (is_new && !route.discards && !is_detour(route) && hops.size() < router.multipath &&
         std::string_view{audience(route)} == audience(routes.front())) {
       hops.push_back(route.attributes.next_hop);
     }
