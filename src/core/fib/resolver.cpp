@@ -20,6 +20,11 @@ bool has_another_source_at(const auto& sources, const Address& address, Slot sou
   });
 }
 
+bool may_stand_for(const Sender& sender, const Address& hop) {
+  return sender.forwards && sender.address.family() == Family::ipv6 &&
+         hop.family() == Family::ipv4 && hop.is_routable();
+}
+
 }  // namespace
 
 std::shared_ptr<const NextHopCosts> Resolver::add_source(Slot source, const Sender& sender) {
@@ -150,6 +155,8 @@ void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
     was_on_senders_link =
         gateway->interface == sender.link && (is_in_subnet || gateway->address == hop.link_local);
     if (once_routed_.erase(hop.address) > 0) fallen_.insert(hop.address);
+    // Whatever it lost before, or might have lost in a handover, it is on the sender's link now.
+    if (was_on_senders_link && may_stand_for(sender, hop.address)) fallen_.erase(hop.address);
   }
   // It is left with what it would have without any route.
   if (is_by_default && has_fallen(hop.address))
@@ -167,9 +174,8 @@ void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
 bool Resolver::stands_for_the_sender(const OfferedHop& hop) const {
   const Sender& sender = sources_.at(hop.source).sender;
   const Address& address = hop.address;
-  if (!sender.forwards || sender.address.family() != Family::ipv6 ||
-      address.family() != Family::ipv4 || !address.is_routable() ||
-      !view_.has_carrier(sender.link) || !view_.is_unknown(address) || has_fallen(address))
+  if (!may_stand_for(sender, address) || !view_.has_carrier(sender.link) ||
+      !view_.is_unknown(address) || has_fallen(address))
     return false;
   const auto way = view_.route_to(address, Defaults::used);
   return !(way && way->gateway.interface == sender.link) &&
