@@ -81,7 +81,8 @@ struct RouterParts {
   Agenda agenda;
   boost::unordered_flat_map<ConnectionId, Slot> owners;
   bool is_departing = false;
-  bool owes_synced = false;  // to some neighbor
+  bool forgoes_restart = false;  // this stop is an ordinary one, whatever the sessions agreed
+  bool owes_synced = false;      // to some neighbor
   RollCall roll_call{host};
   RecentLosses losses;
   std::weak_ptr<const RoaTable> latest_awaited_roas;

@@ -9,7 +9,7 @@ namespace kestrel {
 bool Neighbor::helps_us_restart() const {
   const Connection* connection = session_.established();
   return connection != nullptr && connection->agreement.ours.restarts_gracefully() &&
-         connection->agreement.theirs.restart;
+         connection->agreement.theirs.restart && !parts_.forgoes_restart;
 }
 
 bool Neighbor::owes_end_of_rib() const {

@@ -381,7 +381,8 @@ void Roster::forget_absent(Instant now) {
 void Roster::shut_down(const Notification& reason, Instant now) {
   is_shut_ = true;
   for (const auto& neighbor : neighbors_) {
-    if (neighbor->config().session.graceful_restart == GracefulRestart::on) {
+    if (neighbor->config().session.graceful_restart == GracefulRestart::on &&
+        !parts_.forgoes_restart) {
       neighbor->session().disable_for_restart(now);
     } else {
       neighbor->session().disable(reason, now);

@@ -34,6 +34,8 @@ class Router {
   void begin_recovery(Instant now);
   // For [[originate]]. Call it whenever the host changes; a reload looks at the same view again.
   void follow_host(const NetworkView& host);
+  // Before a stop that will not keep forwarding: no neighbor is then to keep our routes.
+  void forgo_restart() { parts_.forgoes_restart = true; }
   // Asks every neighbor to prefer other routes to ours (RFC 8326), for good.
   void announce_departure(Instant now);
   // Closes every session for good, and tells each neighbor that is not to keep our routes.

@@ -50,6 +50,7 @@ class Daemon {
   [[nodiscard]] std::unique_ptr<control::Server> serve_read_only(const Config& config,
                                                                  std::optional<int> inherited = {});
   void take_turn(Instant latest);
+  [[nodiscard]] bool will_restart_gracefully();
   [[nodiscard]] bool drain();
   void shut_down();
   [[nodiscard]] bool is_hurried() const { return stop_signals_ > 1; }

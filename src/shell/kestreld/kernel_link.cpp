@@ -6,7 +6,6 @@
 #include <fstream>
 #include <future>
 
-#include "shell/config_file/load.hpp"
 #include "shell/io/log.hpp"
 #include "shell/io/secret_seed.hpp"
 #include "shell/netlink/messages.hpp"
@@ -28,13 +27,6 @@ std::vector<Prefix> ranges_of(const Config& config) {
     if (neighbor.range && neighbor.enabled) ranges.push_back(*neighbor.range);
   }
   return ranges;
-}
-
-// Not if the file now puts the routes elsewhere. A faulty one may yet be mended.
-bool will_be_adopted(const Config& running, const std::filesystem::path& file) {
-  if (!running.restarts_gracefully || !running.fib) return false;
-  const std::optional<FibConfig> next = load_fib_config(file).value_or(running.fib);
-  return next && next->is_placed_like(*running.fib);
 }
 
 void clean_former_places(const Config& config) {
@@ -370,10 +362,10 @@ void KernelLink::tag_if_blank() {
   has_blank_tag_ = true;
 }
 
-void KernelLink::stop(const std::filesystem::path& config_file) {
+void KernelLink::stop(bool keeps_forwarding) {
   watcher_.reset();
   writer_.reset();
-  if (ownership_ && !will_be_adopted(router_.config(), config_file)) clean_kernel(*ownership_);
+  if (ownership_ && !keeps_forwarding) clean_kernel(*ownership_);
 }
 
 }  // namespace kestrel

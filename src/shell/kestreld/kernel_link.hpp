@@ -45,7 +45,7 @@ class KernelLink : private NeighborObserver {
   // Nothing is written while it is held. Null without [fib].
   std::mutex* pause() { return writer_ ? &writer_->pause() : nullptr; }
   // Removes our routes, unless the next start is to adopt them. The loop must not run again.
-  void stop(const std::filesystem::path& config_file);
+  void stop(bool keeps_forwarding);
 
  private:
   void neighbor_up(const Neighbor& neighbor) override;
