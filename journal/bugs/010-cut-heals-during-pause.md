@@ -54,10 +54,10 @@ Two more tests pause the sender in the middle of a long transfer. Each case was 
 | --- | --- | --- | --- |
 | `test_a_pause_in_the_middle_of_a_long_transfer` | 48 kbit/s | over 20 s | `known_bug` |
 | | 256 kbit/s | 14.3 to 18.7 s | `known_race` |
-| `test_backlog_in_short_segments.py`, which adds a cut | a password at 96 kbit/s | 19.2 s in two runs, and under 11 s in the rest | `known_race` |
+| `test_backlog_in_short_segments.py`, which adds a cut | a password at 96 kbit/s | 19.2 s in two runs, and under 11 s in the rest | none since bug 910 |
 | | the other seven | 7.1 to 13.3 s | none |
 
-In those two runs the link was taken into use again during the pause, and only the hold timer removed the routes. Why the late bytes passed for a sign of life was not traced.
+In those two runs the link was taken into use again during the pause, and only the hold timer removed the routes. [Bug 910](910-backlog-passes-for-short-segments.md) has the cause and the fix.
 
 ## A bound at the sender failed
 

@@ -18,6 +18,15 @@ constexpr Duration lateness_of_a_keepalive = Milliseconds{400};
 // Linux's default limit is all that we know.
 constexpr std::uint64_t usual_backlog = 256 << 10;
 constexpr std::uint64_t largest_backlog = 4 << 20;
+constexpr std::uint64_t room_for_tcp_options = 40;  // RFC 9293 §3.1
+
+// `segments` includes repeated ones, so a low mean is not enough: the bytes must also be no whole
+// number of full segments. Options, such as a password's signature, take their room from each.
+bool are_segments_short(std::uint64_t bytes, std::uint64_t segments, std::uint64_t full_size) {
+  if (4 * bytes >= 3 * segments * full_size) return false;
+  const std::uint64_t fewest = (bytes + full_size - 1) / full_size;
+  return fewest * full_size - bytes > fewest * room_for_tcp_options;
+}
 
 }  // namespace
 
@@ -102,23 +111,30 @@ bool LifeWatch::sees_sign_of_life(const ConnectionHealth& health, Terms terms, I
   }
   const Instant arrival = now - health.silence;
   const Duration gap = arrival - std::exchange(seen.last_arrival, arrival);
-  const bool are_short =
-      4 * bytes < 3 * segments * health.segment_size && bytes % health.segment_size != 0;
-  const bool were_short = std::exchange(seen.were_segments_short, are_short);
+  const bool are_short = are_segments_short(bytes, segments, health.segment_size);
+  const bool were_short = seen.short_since != never;
+  seen.short_since = are_short ? std::min(seen.short_since, arrival) : never;
   if (is_late || health.bytes_received - seen.bytes_at_start > largest_backlog) return true;
   seen.first_arrival = std::min(seen.first_arrival, arrival);
   const Duration burst = length_of_a_resent_burst + 4 * health.round_trip;
   // Its queue had run empty, so these were written since, however long a further cut has held them.
   if (were_short && are_short && gap > burst) note_was_alive(arrival - gap, terms);
   if (arrival - seen.first_arrival <= burst) return false;
-  return are_short ? were_short || gap > burst : gap > std::max(burst, longest_gap_in_a_backlog);
+  if (!are_short) return gap > std::max(burst, longest_gap_in_a_backlog);
+  // A backlog can end in several short segments, but those arrive together.
+  return gap > burst || (is_likely_frozen() ? arrival - seen.short_since > burst : were_short);
+}
+
+// Only two signs together count against a neighbor whose bytes are still arriving.
+bool LifeWatch::is_likely_frozen() const {
+  return doubt_->was_cut && doubt_->has_bfd_stopped &&
+         doubt_->bytes - doubt_->bytes_at_start <= usual_backlog;
 }
 
 bool LifeWatch::is_overdue(const ConnectionHealth& health, Terms terms, Instant now) const {
   const std::uint64_t bytes = health.bytes_received - doubt_->bytes_at_start;
   if (now < doubt_->verdict_at || bytes == 0) return false;  // mere silence is the hold timer's
-  // Only two signs together count against a neighbor whose bytes are still arriving.
-  if (doubt_->was_cut && doubt_->has_bfd_stopped && bytes <= usual_backlog) return true;
+  if (is_likely_frozen()) return true;
   // The longer they came for, the likelier it is that they were no backlog.
   const Duration run = doubt_->last_arrival - std::min(doubt_->first_arrival, doubt_->last_arrival);
   const Duration wait =

@@ -50,12 +50,12 @@ class LifeWatch {
     Instant first_arrival;  // `never` while the neighbor's TCP has yet to resend
     Instant last_arrival;
     Instant looked_at;
-    Instant answered_at;  // when its TCP last took bytes of ours, or owed us nothing
+    Instant answered_at;          // when its TCP last took bytes of ours, or owed us nothing
+    Instant short_since = never;  // since when all new bytes have come in short segments
     std::uint64_t bytes_at_start = 0;
     std::uint64_t bytes = 0;
     std::uint32_t segments = 0;
     std::uint32_t delivered = 0;
-    bool were_segments_short = false;
     bool was_cut = false;
     bool has_bfd_stopped = false;
 
@@ -69,7 +69,7 @@ class LifeWatch {
       archive("bytes", bytes);
       archive("segments", segments);
       archive("delivered", delivered);
-      archive("short segments", were_segments_short);
+      archive("short since", short_since);
       archive("cut", was_cut);
       archive("BFD has stopped", has_bfd_stopped);
     }
@@ -83,6 +83,7 @@ class LifeWatch {
 
   Doubt& doubt(Instant since, const ConnectionHealth& health, Terms terms, Instant now);
   [[nodiscard]] bool sees_sign_of_life(const ConnectionHealth& health, Terms terms, Instant now);
+  [[nodiscard]] bool is_likely_frozen() const;
   [[nodiscard]] bool is_overdue(const ConnectionHealth& health, Terms terms, Instant now) const;
 
   std::optional<Doubt> doubt_;

@@ -11,7 +11,6 @@ import pytest
 from harness import tables
 from harness.firewall import dropping
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -57,11 +56,10 @@ def seconds_with_route(network: Network, link: str, kbit: int) -> float:
 
 
 @pytest.mark.parametrize("link, kbit", [
-    ("IPv6", 96), ("IPv6", 256), ("tunnel", 96), ("tunnel", 256), ("password", 256),
-    pytest.param("password", 96, marks=known_race("bug 10, after a cut in mid-transfer"))])
+    ("IPv6", 96), ("IPv6", 256), ("tunnel", 96), ("tunnel", 256), ("password", 96),
+    ("password", 256)])
 def test_short_segments(network: Network, link: str, kbit: int) -> None:
-    with symptom():
-        assert seconds_with_route(network, link, kbit) < DEADLINE
+    assert seconds_with_route(network, link, kbit) < DEADLINE
 
 
 @pytest.mark.parametrize("kbit", [96, 256])

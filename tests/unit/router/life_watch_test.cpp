@@ -55,5 +55,55 @@ TEST(LifeWatch, BfdThatStaysUpVouchesForTheNeighborUnlessItIsSlowerThanTheHoldTi
   EXPECT_EQ(verdict({0s}, {50s}, 90s), 62400ms);
 }
 
+struct Arrival {
+  std::uint64_t bytes;     // new and in order
+  std::uint32_t segments;  // including repeated ones
+};
+
+// BFD stops with a cut of 6 s, and does not return. After the cut, each look finds the next
+// arrival.
+bool is_lifeless_after_a_cut(std::uint32_t segment_size, const std::vector<Arrival>& arrivals) {
+  constexpr LifeWatch::Terms usual{.hold_time = 9s, .keepalive_interval = 3s};
+  const Instant start{1h};
+  LifeWatch watch;
+  ConnectionHealth health{.is_awaiting_ack = true, .segment_size = segment_size};
+  watch.set_bfd_silence(start, health, usual, start);
+  auto next = arrivals.begin();
+  for (Instant now = start; now < start + 12s; now += 200ms, health.silence += 200ms) {
+    if (now >= start + 6s && next != arrivals.end()) {
+      if (next->bytes > 0) health.silence = {};
+      health.bytes_received += next->bytes;
+      health.segments_received += next->segments;
+      ++next;
+    }
+    if (now >= watch.deadline()) watch.look(health, usual, now);
+  }
+  return watch.is_lifeless();
+}
+
+TEST(LifeWatch, FullSegmentsWithASignatureAreNotShortThoughSomeAreRepeated) {
+  std::vector<Arrival> backlog(20, {1440, 2});
+  backlog[8] = {1428, 2};  // with a selective acknowledgement too
+  backlog[12] = {2880, 3};
+  EXPECT_TRUE(is_lifeless_after_a_cut(1460, backlog));
+}
+
+TEST(LifeWatch, TheShortSegmentsThatEndABacklogAreNoSignOfLife) {
+  std::vector<Arrival> backlog(20, {2856, 2});
+  backlog.insert(backlog.end(), {{2090, 2}, {19, 1}});
+  EXPECT_TRUE(is_lifeless_after_a_cut(1428, backlog));
+}
+
+TEST(LifeWatch, ShortSegmentsThatKeepComingAreASignOfLife) {
+  for (const Arrival updates : {Arrival{60, 1}, Arrival{2000, 30}})
+    EXPECT_FALSE(is_lifeless_after_a_cut(1448, std::vector(5, updates)));
+}
+
+TEST(LifeWatch, AKeepaliveAfterABacklogIsASignOfLife) {
+  std::vector<Arrival> arrivals(20, {2856, 2});
+  arrivals.insert(arrivals.end(), {{2090, 2}, {0, 0}, {0, 0}, {19, 1}});
+  EXPECT_FALSE(is_lifeless_after_a_cut(1428, arrivals));
+}
+
 }  // namespace
 }  // namespace kestrel
