@@ -1,9 +1,7 @@
 #include "shell/kestreld/neighbors_room.hpp"
 
-#include <set>
-#include <tuple>
-
 #include "core/add_path/held_paths.hpp"
+#include "core/config/succession.hpp"
 #include "core/forecast/import_growth.hpp"
 #include "core/forecast/path_growth.hpp"
 #include "shell/io/memory.hpp"
@@ -61,18 +59,24 @@ std::int64_t bytes_for_more_paths(const Router& router, const Config& config,
 // A reload copies its settings into a growing vector, and indexes it in several ways.
 constexpr std::size_t bytes_for_a_neighbor = sizeof(Neighbor) + (3 * sizeof(NeighborConfig)) + 512;
 
-// It may count some that the reload keeps, since the reload's own matching is quadratic.
+// It copies no settings, so that it works for the reload that mends a shortage too.
 std::size_t count_unknown(const Router& router, const Config& config) {
-  const auto identity = [](const SessionConfig& session) {
-    return std::tuple{session.address, session.port, session.asn};
-  };
-  std::multiset<decltype(identity({}))> running;
-  for (const auto& neighbor : router.neighbors())
-    running.insert(identity(neighbor->config().session));
-  return std::ranges::count_if(config.neighbors, [&](const NeighborConfig& entry) {
-    if (entry.is_unnumbered) return router.find_neighbor(entry.name) == nullptr;
-    return !entry.range && running.extract(identity(entry.session)).empty();
-  });
+  std::vector<const NeighborConfig*> running;
+  for (const auto& neighbor : router.neighbors()) running.push_back(&neighbor->config());
+  std::vector<const NeighborConfig*> wanted;
+  for (const NeighborConfig& entry : config.neighbors) {
+    if (!entry.range) wanted.push_back(&entry);
+  }
+  const bool has_ranges = wanted.size() < config.neighbors.size();
+  const auto places = predecessors_among(running, wanted);
+  std::size_t unknown = 0;
+  for (std::size_t i = 0; i < wanted.size(); ++i) {
+    const auto place = places[i];
+    // A range may keep the session at the address that a neighbor leaves.
+    if (!place || (has_ranges && !succession::share_address_and_as(*running[*place], *wanted[i])))
+      ++unknown;
+  }
+  return unknown;
 }
 
 bool fits(std::int64_t bytes) {
