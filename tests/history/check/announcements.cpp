@@ -11,7 +11,8 @@ class Tracer {
  public:
   explicit Tracer(Findings& findings) : findings_{findings} {}
 
-  void obey(const Command& command, Millis asked, Millis answered) {
+  void obey(const Command& command, Nanos asked_at, Millis answered) {
+    const Millis asked = to_millis(asked_at);
     findings_.count(Tally::commands);
     const auto lease_from = [&](Millis start) {
       return command.lease_seconds == 0 || start == forever
@@ -23,7 +24,8 @@ class Tracer {
                       asked,
                       answered,
                       lease_from(asked),
-                      lease_from(answered)};
+                      lease_from(answered),
+                      asked_at};
     if (const auto found = latest_.find(command.prefix); found != latest_.end()) {
       Announcement& old = all[found->second];
       if (!command.withdraws && old.communities == next.communities && answered < old.until) {
@@ -34,7 +36,7 @@ class Tracer {
       }
       if (old.until < asked) findings_.count(Tally::leases_ended);
       // A lease that has not surely run out may be renewed unseen, which `next` then stands for.
-      end(old, asked, answered);
+      end(old, asked_at, answered);
       latest_.erase(found);
     }
     if (command.withdraws) return;
@@ -42,18 +44,22 @@ class Tracer {
     all.push_back(std::move(next));
   }
 
-  void end_all(Millis time) {
+  void end_all(Nanos at) {
+    const Millis time = to_millis(at);
     for (const auto& [prefix, index] : std::exchange(latest_, {})) {
       findings_.count(all[index].until < time ? Tally::leases_ended : Tally::announcements_ended);
-      end(all[index], time, time);
+      end(all[index], at, time);
     }
   }
 
   std::vector<Announcement> all;
 
  private:
-  static void end(Announcement& announcement, Millis earliest, Millis latest) {
-    announcement.until = std::min(announcement.until, earliest);
+  static void end(Announcement& announcement, Nanos earliest, Millis latest) {
+    if (to_millis(earliest) <= announcement.until) {
+      announcement.until = to_millis(earliest);
+      announcement.ended_at = earliest;
+    }
     announcement.surely_over = std::min(announcement.surely_over, latest);
   }
 
@@ -68,7 +74,7 @@ std::vector<Announcement> trace_announcements(const Record& record, RouterId rou
   Tracer tracer{findings};
   const Event* asked = nullptr;  // a router is given one command at a time
   const auto settle = [&](Millis answered) {
-    if (asked != nullptr) tracer.obey(read_command(*asked), asked->millis(), answered);
+    if (asked != nullptr) tracer.obey(read_command(*asked), asked->time, answered);
     asked = nullptr;
   };
   for (const Event* event : record.by_router[router]) {
@@ -80,7 +86,7 @@ std::vector<Announcement> trace_announcements(const Record& record, RouterId rou
     }
     if (event->kind != Kind::killed && event->kind != Kind::died) continue;
     settle(forever);
-    tracer.end_all(event->millis());
+    tracer.end_all(event->time);
   }
   settle(forever);
   return std::move(tracer.all);

@@ -13,6 +13,9 @@ struct Announcement {
   // A command takes effect, and a lease starts, between the request and its answer.
   Millis from, surely_from;
   Millis until, surely_over;
+  // The requests' own times, since a table may have been read earlier in the same millisecond.
+  Nanos asked_at;
+  std::optional<Nanos> ended_at{};  // unless its lease ran out
 };
 
 // In order of `from`. Commands that failed are added to the findings.

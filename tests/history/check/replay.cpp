@@ -92,9 +92,10 @@ std::vector<RouterReplay::Step> RouterReplay::gather_steps() {
   }
   for (std::size_t index = 0; index < self_.links.size(); ++index) gather_link(index, steps);
   for (const Announcement& announcement : announcements_) {
-    steps.push_back({Nanos{announcement.from} * 1'000'000, nullptr, 0, false, &announcement});
+    steps.push_back({announcement.asked_at, nullptr, 0, false, &announcement});
     if (announcement.until > record_.end) continue;
-    steps.push_back({Nanos{announcement.until} * 1'000'000, nullptr, 0, true, &announcement});
+    const Nanos ended = announcement.ended_at.value_or(Nanos{announcement.until} * 1'000'000);
+    steps.push_back({ended, nullptr, 0, true, &announcement});
   }
   std::ranges::stable_sort(steps, {},
                            [](const Step& step) { return std::pair{step.time, step.event}; });

@@ -9,7 +9,9 @@ namespace {
 
 class PlantedLeaseBug : public PlantedBug {
  protected:
-  PlantedLeaseBug() : PlantedBug{"small/exchange"} { pick_an_unused_prefix(); }
+  explicit PlantedLeaseBug(const char* campaign = "small/exchange") : PlantedBug{campaign} {
+    pick_an_unused_prefix();
+  }
 
   // The campaign's own commands could explain what is planted.
   void pick_an_unused_prefix() {
@@ -23,11 +25,12 @@ class PlantedLeaseBug : public PlantedBug {
     if (prefix == 0) throw std::runtime_error("the router was told about every prefix");
   }
 
-  void tell(Command command, Millis time, bool succeeds = true) {
+  void tell(Command command, Millis time, bool succeeds = true, Nanos later = 0) {
     command.prefix = prefix;
     command.communities = {"7:7"};
-    forgery.add({.kind = Kind::commanded, .subject = culprit}, time, payload_of(command));
-    forgery.add({.kind = Kind::answered, .subject = culprit, .value = succeeds ? 1 : 0}, time);
+    forgery.add({.kind = Kind::commanded, .subject = culprit}, time, payload_of(command), later);
+    forgery.add({.kind = Kind::answered, .subject = culprit, .value = succeeds ? 1 : 0}, time, {},
+                later);
   }
 
   void show_it_in_the_last_table() {
@@ -98,6 +101,52 @@ TEST_F(PlantedLeaseBug, AnnouncementOutlivesARestart) {
   forgery.add({.kind = Kind::started, .subject = culprit}, asked - 10);
   show_it_in_the_last_table();
   expect_caught({Rule::announcement_outlasts, Rule::route_from_before_crash});
+}
+
+// A round's first command can share a millisecond with the last table of the checkpoint before it.
+class PlantedCommandAtAKernelTable : public PlantedLeaseBug {
+ protected:
+  PlantedCommandAtAKernelTable() : PlantedLeaseBug{"small/kernel"} {}
+
+  void tell_a_nanosecond_from_the_table(Command command, bool is_after) {
+    tell(std::move(command), read, true, is_after ? 1 : -1);
+  }
+
+  void read_the_kernel(bool has_own_route) {
+    alter_table(culprit, TableKind::kernel, [&](Table& table) {
+      if (!has_own_route) return;
+      for (TableGroup& group : table) std::erase(group.prefixes, prefix);
+      table.push_back({nowhere, {}, {prefix}});
+    });
+  }
+
+  Millis read = last_table(culprit, TableKind::kernel)->millis() + 1;  // once it is altered
+};
+
+TEST_F(PlantedCommandAtAKernelTable, NoneIfItIsAnnouncedJustAfter) {
+  read_the_kernel(false);
+  tell_a_nanosecond_from_the_table({}, true);
+  expect_held({Rule::wrong_kernel_table});
+}
+
+TEST_F(PlantedCommandAtAKernelTable, AnnouncedJustBeforeAndMissing) {
+  read_the_kernel(false);
+  tell_a_nanosecond_from_the_table({}, false);
+  expect_caught({Rule::wrong_kernel_table});
+}
+
+TEST_F(PlantedCommandAtAKernelTable, NoneIfItIsWithdrawnJustAfter) {
+  tell({}, read - 1);
+  read_the_kernel(true);
+  tell_a_nanosecond_from_the_table({.withdraws = true}, true);
+  expect_held({Rule::wrong_kernel_table});
+}
+
+TEST_F(PlantedCommandAtAKernelTable, WithdrawnJustBeforeAndStillThere) {
+  tell({}, read - 1);
+  read_the_kernel(true);
+  tell_a_nanosecond_from_the_table({.withdraws = true}, false);
+  expect_caught({Rule::wrong_kernel_table});
 }
 
 }  // namespace

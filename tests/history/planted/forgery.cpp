@@ -84,8 +84,8 @@ void Forgery::hear_bytes(const Spot& spot, Bytes messages) {
   add(on(spot, Kind::delivered, sender, std::numeric_limits<std::int64_t>::max()), spot.time);
 }
 
-void Forgery::add(Event event, Millis time, Bytes payload) {
-  event.time = Nanos{time} * 1'000'000;
+void Forgery::add(Event event, Millis time, Bytes payload, Nanos later) {
+  event.time = (Nanos{time} * 1'000'000) + later;
   events_.emplace_back(event, std::move(payload));
 }
 

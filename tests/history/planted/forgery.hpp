@@ -32,7 +32,7 @@ class Forgery {
   void use_catalogs() { uses_catalogs_ = true; }
   // The neighbor's, to the name of a Detour.
   void reply(Spot spot, catalogs::Kind kind);
-  void add(Event event, Millis time, Bytes payload = {});
+  void add(Event event, Millis time, Bytes payload = {}, Nanos later = 0);
   void remove(const std::function<bool(const Event&)>& unwanted);
   void shift_clock(HostId host, Millis by);
   Settings& claimed_settings() { return record_.settings; }
