@@ -160,7 +160,8 @@ bool may_offer_spares(const NeighborConfig& neighbor, const Agreement& agreement
 
 bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
   const auto key = [](const ImportProfile& of) {
-    return std::tuple{of.cluster_id,
+    return std::tuple{of.own_asn,
+                      of.cluster_id,
                       of.other_local_address,
                       of.draining,
                       of.linger,
