@@ -8,14 +8,18 @@ constexpr std::uint8_t laps_to_wait = 2;
 
 }  // namespace
 
+// Since it last held more than now, the neighbor may have lowered its limit.
+void Ceilings::begin_walk(SlotMask recipients) {
+  for (const unsigned position : SetBits{recipients & ~walked_ & ~exempt_})
+    all_[position].most = static_cast<std::uint32_t>(holdings_.count(position));
+}
+
 SlotMask Ceilings::set_walked(SlotMask recipients, bool is_overdue) {
   const SlotMask freed = starved_ & ~recipients;
   exempt_ |= freed;
   recipients &= ~exempt_;
   starved_ = (starved_ | (is_overdue ? waiting_ : 0)) & recipients;
-  // Since it last held more than now, the neighbor may have lowered its limit.
-  for (const unsigned position : SetBits{recipients & ~walked_})
-    all_[position].most = static_cast<std::uint32_t>(holdings_.count(position));
+  begin_walk(recipients);
   waiting_ &= ~(recipients ^ walked_);  // so that their laps are counted from the walk's end
   cleared_ &= ~recipients;
   walked_ = recipients;

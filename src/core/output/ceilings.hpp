@@ -14,6 +14,8 @@ class Ceilings {
  public:
   explicit Ceilings(const Holdings& holdings) : holdings_{holdings} {}
 
+  // For a walk that may be over before `set_walked` is next called.
+  void begin_walk(SlotMask recipients);
   // A walk over the table may yet take routes from these. Returns those who have just waited out
   // an overdue one. They are *exempt*: no further walk stops their present worklist.
   SlotMask set_walked(SlotMask recipients, bool is_overdue);

@@ -1,4 +1,4 @@
-"""Bug 870: a swap by a rule on another border's routes ends an iBGP session at its limit."""
+"""A swap by a rule on another border's routes fits an iBGP neighbor's limit (bug 870)."""
 
 import time
 
@@ -6,7 +6,6 @@ import pytest
 
 from harness.border import end_table
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -22,8 +21,7 @@ def rules(block: int, is_on_ibgp: bool) -> str:
 
 
 @pytest.mark.parametrize("add_path", ["off", "both"])
-@pytest.mark.parametrize("is_on_ibgp", [pytest.param(True, marks=known_race("bug 870")), False],
-                         ids=["trigger", "control"])
+@pytest.mark.parametrize("is_on_ibgp", [True, False], ids=["trigger", "control"])
 def test_a_swap_fits(network: Network, is_on_ibgp: bool, add_path: str) -> None:
     border, neighbor = Kestrel(network), Kestrel(network)
     border.more_config = rules(20, is_on_ibgp)
@@ -47,7 +45,6 @@ def test_a_swap_fits(network: Network, is_on_ibgp: bool, add_path: str) -> None:
     border.more_config = rules(21, is_on_ibgp)
     border.reload()
     time.sleep(3)
-    last_error = str(neighbor.neighbor(border)["last_error"])
-    with symptom():
-        assert "6/1" not in last_error
+    assert "6/1" not in str(neighbor.neighbor(border)["last_error"])
+    wait_equal(lambda: set(neighbor.routes()), set(prefixes[:HALF]))
     neighbor.assert_never_reset(border)

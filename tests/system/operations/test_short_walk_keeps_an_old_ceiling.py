@@ -1,4 +1,4 @@
-"""Bug 869: in a small table, a swap trips the limit of a neighbor that once held more."""
+"""In a small table, a swap fits the limit of a neighbor that once held more (bug 869)."""
 
 import time
 
@@ -6,7 +6,6 @@ import pytest
 
 from harness.border import end_table
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -23,8 +22,7 @@ def demoting(first: int) -> str:
 
 
 @pytest.mark.parametrize("is_internal", [True, False], ids=["ibgp", "provider"])
-@pytest.mark.parametrize("had_peak", [pytest.param(True, marks=known_race("bug 869")), False],
-                         ids=["trigger", "control"])
+@pytest.mark.parametrize("had_peak", [True, False], ids=["trigger", "control"])
 def test_a_swap_fits(network: Network, had_peak: bool, is_internal: bool) -> None:
     border, neighbor = Kestrel(network), Kestrel(network, 64500 if is_internal else 64503)
     border.more_config = demoting(20)
@@ -53,6 +51,6 @@ def test_a_swap_fits(network: Network, had_peak: bool, is_internal: bool) -> Non
     border.more_config = demoting(21)
     border.reload()
     time.sleep(3)
-    flaps = neighbor.neighbor(border)["flaps"]
-    with symptom():
-        assert flaps == 0
+    assert neighbor.neighbor(border)["flaps"] == 0
+    wait_equal(lambda: set(neighbor.routes()), set(block(20)))
+    neighbor.assert_never_reset(border)
