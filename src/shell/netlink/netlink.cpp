@@ -137,7 +137,9 @@ void Netlink::ask(const MessageHandler& answer) {
 bool Netlink::dump(std::uint16_t type, std::size_t header_size, const MessageHandler& handler,
                    std::uint8_t family) {
   static_cast<rtgenmsg*>(start(type, NLM_F_DUMP, header_size))->rtgen_family = family;
-  return list(handler);
+  // Linux flags a listing of nexthops if any program changes one meanwhile, which may never cease.
+  // But it goes by id since 5.13, and so misses none that stays.
+  return list(handler) || type == RTM_GETNEXTHOP;
 }
 
 bool Netlink::list(const MessageHandler& handler) {
