@@ -78,13 +78,15 @@ std::optional<std::uint32_t> SpareRank::behind_exit_in_use(const DuePath& path,
   };
   // In a tie, that border keeps its own route (RFC 4271 §9.1.2.2 d).
   // But a reflector between us holds both by iBGP, and may break the tie either way.
-  const bool must_not_tie = in_use.originator && !is_reflected;
+  // So may one that finds us nearer than its client, if we are the spare's next hop.
+  const bool leads_to_us = path.route.has_our_next_hop();
+  const bool must_not_tie = in_use.originator && (!is_reflected || leads_to_us);
   if (order(spare) > order(in_use) || (order(spare) == order(in_use) && !must_not_tie))
     return std::nullopt;
   const std::uint32_t limit = std::min(preference_of(in_use), ours.preference);
   // A border whose link is suspect says 0, and needs the spare. Two reflectors that lower each
-  // other's spares come to rest there too.
-  return is_reflected ? std::max(limit, 1U) : limit;
+  // other's spares come to rest there too. But a spare that leads to us and has 0 itself would tie.
+  return is_reflected && !(leads_to_us && ours.preference == 0) ? std::max(limit, 1U) : limit;
 }
 
 }  // namespace kestrel
