@@ -99,8 +99,12 @@ class Chooser {
   [[nodiscard]] const Source& source_of(Column column) const {
     return sources_[offers_[column].source()];
   }
-  [[nodiscard]] Address exit_of(Column column) const {
-    return source_of(column).next_hop_of(offers_[column]).address;
+  // A link-local address names a router only on its session's link.
+  [[nodiscard]] std::pair<Address, Slot> exit_of(Column column) const {
+    const Source& source = source_of(column);
+    const Address address = source.next_hop_of(offers_[column]).address;
+    return {address,
+            address.is_routable() ? local_slot : source.neighbor_slot(offers_[column].source())};
   }
   [[nodiscard]] bool may_be_spare(Column column) const {
     return ranks_as_it_reads(column) && !offers_[column].assessment().is_served;
