@@ -186,6 +186,24 @@ Columns choose_ecmp_set(Offers offers, Sources sources, Column best, unsigned mo
   return ecmp_set;
 }
 
+Column backup_at_another_router(Offers offers, Sources sources, Column primary, Column backup) {
+  if (!lead_to_one_router(sources, offers[primary], offers[backup])) return backup;
+  const auto neighbor_of = [&](Offer it) {
+    return sources[it.source()].neighbor_slot(it.source());
+  };
+  Columns unfit;
+  for (Column column = 0; const Offer one : offers) {
+    if (one.source() == local_slot || is_internal(one, sources) || one.assessment().discards ||
+        one.assessment().is_served || one.assessment().linger != Linger::no ||
+        !sources[one.source()].is_usable() || neighbor_of(one) == neighbor_of(offers[primary]) ||
+        lead_to_one_router(sources, offers[primary], one))
+      unfit.push_back(column);
+    ++column;
+  }
+  const Column other = best_among(offers, sources, unfit);
+  return other == no_column ? backup : other;
+}
+
 // Offers that tie before MED queue up by AS, the lowest MED first. Each decision would pick the
 // best of the queues' heads.
 Columns rank_for_clients(Offers offers, Sources sources, Column first) {

@@ -44,15 +44,20 @@ std::optional<Route> Choice::backup(unsigned most_paths) const {
     return table_->neighbor_of(all.offers()[column].source());
   };
   const auto ends_with_next = [&](Column one) { return neighbor_at(one) == neighbor_at(next); };
-  if (taken.empty() || !std::ranges::all_of(taken, ends_with_next))
-    return route_for(all.id_at(next));
+  const Column primary = taken.size() == 1 ? taken.front() : no_column;
+  const auto route_at = [&](Column column) {
+    if (primary != no_column)
+      column = backup_at_another_router(all.offers(), table_->sources, primary, column);
+    return route_for(all.id_at(column));
+  };
+  if (taken.empty() || !std::ranges::all_of(taken, ends_with_next)) return route_at(next);
   // All the paths of one neighbor go with its session.
   taken.clear();
   for (Column column = 0; std::cmp_less(column, all.offers().size()); ++column) {
     if (ends_with_next(column)) taken.push_back(column);
   }
   const Column survivor = best_among(all.offers(), table_->sources, taken);
-  return route_for(all.id_at(survivor == no_column ? next : survivor));
+  return route_at(survivor == no_column ? next : survivor);
 }
 
 DecisionStep Choice::step_lost_at(Route loser) const {

@@ -25,7 +25,7 @@ class Choice {
   // The equally good routes that share the traffic, at most `most`. The installed one is first.
   [[nodiscard]] Routes ecmp_set(unsigned most) const;
   // What would be installed without those. If they are all one neighbor's, it is another
-  // neighbor's route where there is one.
+  // neighbor's route where there is one. See also backup_at_another_router().
   [[nodiscard]] std::optional<Route> backup(unsigned most_paths = 1) const;
 
   [[nodiscard]] std::optional<Route> offered_by(Slot source) const {

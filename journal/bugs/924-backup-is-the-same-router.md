@@ -1,0 +1,15 @@
+# A route's backup in the kernel had the route's own next hop (open behind two reflectors)
+
+**Found by.** A model testing the core. Version 0.3.1 has the first case too.
+
+**How it showed.** A provider had a session for each family over one link, and the link lost its carrier. Or two ADD-PATH reflectors each sent two exits, and the IGP lost the nearer. Another exit offered all 40,000 prefixes, but they had no route for 0.6 to 1 s.
+
+**Cause.** The backup was the same next hop from the second session. Both members of the group went together, and Linux deleted the group with its routes.
+
+**Fix.** If the backup leads to the same router as the only route in use, the best usable eBGP route to another router takes its place. An eBGP neighbor's path does not pass through our AS, so that route is safe whichever of the two fails, the next hop or only its session.
+
+**Cost.** When just one of the two sessions ends, packets take the other exit until the routes are rewritten. They used to stay where they were. Choosing a backup takes one more comparison of next hops, and no time was measured.
+
+**Test.** `tests/system/kernel/test_backup_is_the_same_router.py`. Both cases with the provider fail without the fix, and the finder's script for them now loses no route. `test_two_reflectors` is marked.
+
+**What stays open.** If the only other exit is an iBGP route, the backup is still the same next hop. The finder's script then showed 0.47 s without a route.
