@@ -108,7 +108,8 @@ class Drain {
       out += report(*neighbor_, "draining", json_);
     }
     // An earlier drain is still in its first steps, and this one's wait begins with its last.
-    if (steps_.empty() && neighbor_->is_lingering()) {
+    // And after a graceful restart, no tag leaves until announcements begin.
+    if ((steps_.empty() && neighbor_->is_lingering()) || router_.output().defers_announcements()) {
       started_ = now;
       return now + Milliseconds{5};
     }
