@@ -13,3 +13,12 @@
 **Test.** `tests/system/kernel/test_backup_is_the_same_router.py`. Both cases with the provider fail without the fix, and the finder's script for them now loses no route. `test_two_reflectors` is marked.
 
 **What stays open.** If the only other exit is an iBGP route, the backup is still the same next hop. The finder's script then showed 0.47 s without a route.
+
+**The attempt.** [A patch](../experiments/backup-at-another-ibgp-exit.patch) lets an iBGP route take the backup's place too. It was built and run with 40,000 prefixes and two scripted reflectors, once for each case.
+
+| failure | without the patch | with it |
+| --- | --- | --- |
+| the IGP loses the nearer exit | no route for 0.47 s | no route is lost |
+| one reflector's session ends | no packet moves | the last prefix goes to the farther exit for 0.17 s |
+
+It was not kept. Nothing is withdrawn when one reflector ends, so routers on the way to the farther exit still prefer the nearer one, and would send those packets back. That loop was reasoned and not run. It would come with every restart of a reflector, which is harmless today. A group of three, with the twin before the other exit, would serve both cases, but the pool of nexthop objects knows only one backup.
