@@ -22,11 +22,12 @@ def demoting(first: int) -> str:
     return f'[[policy.demote]]\nif.prefix = "{first}.0.0.0/8 le 24"\nset_preference = 50\n'
 
 
-@pytest.mark.parametrize("is_add_path, at_once", [
-    pytest.param(False, True, id="provider"),
-    pytest.param(True, True, id="add-path", marks=known_race("bug 892")),
-    pytest.param(True, False, id="control")])
-def test_both_swaps_fit(network: Network, is_add_path: bool, at_once: bool) -> None:
+@pytest.mark.parametrize("is_add_path, at_once, times", [
+    pytest.param(False, True, 1, id="provider"),
+    pytest.param(False, True, 8, id="alternating", marks=known_race("bug 892")),
+    pytest.param(True, True, 1, id="add-path", marks=known_race("bug 892")),
+    pytest.param(True, False, 1, id="control")])
+def test_both_swaps_fit(network: Network, is_add_path: bool, at_once: bool, times: int) -> None:
     border, neighbor = Kestrel(network), Kestrel(network, 64500 if is_add_path else 64503)
     add_path = "both" if is_add_path else "off"
     border.more_config = demoting(20)
@@ -44,15 +45,17 @@ def test_both_swaps_fit(network: Network, is_add_path: bool, at_once: bool) -> N
     neighbor.start()
     wait_equal(lambda: set(neighbor.routes()), set(block(21)))
 
-    border.more_config = demoting(21)
-    border.reload()
-    time.sleep(0.3)
-    if not at_once:
-        wait_equal(lambda: set(neighbor.routes()), set(block(20)))
-        border.wait_settled()
-        time.sleep(2)
-    border.more_config = demoting(20)
-    border.reload()
+    for _ in range(times):
+        border.more_config = demoting(21)
+        border.reload()
+        time.sleep(0.3)
+        if not at_once:
+            wait_equal(lambda: set(neighbor.routes()), set(block(20)))
+            border.wait_settled()
+            time.sleep(2)
+        border.more_config = demoting(20)
+        border.reload()
+        time.sleep(0.3)
     time.sleep(3)
     flaps = neighbor.neighbor(border)["flaps"]
     with symptom():
