@@ -16,4 +16,8 @@ With that, BIRD lost the routes in 1 of 240 restarts on crowded cores, where bot
 
 **Still open:** That race, and FRR. While its session is up, FRR 8.4.4 drops a packet that lacks FRR's own discriminator, which a new process can learn only by waiting for FRR's next packet.
 
+**Attempt at both:** In [this patch](../experiments/waiting-for-the-old-bfd-session.patch), the start listens for up to 1 s, answers such a packet with AdminDown, and opens BGP 50 ms after the neighbors say Down.
+Both marked cases passed 20 runs of 20 on crowded cores, of three restarts each, and the other 147 tests of graceful restarts that we ran still passed.
+It was not kept, since it rests on two guessed times and came too late for an independent test. By reading, it blocks every graceful start for the whole second if one neighbor runs no BFD, and misses a neighbor whose interval is longer.
+
 **Tests:** `test_start_ends_the_old_bfd_session.py` failed without the fix. `test_quick_restart_beside_bfd_loses_routes.py` has what is open, and is marked.
