@@ -56,6 +56,19 @@ def test_one_origin_too_many_ends_the_session_and_never_goes_out(network: Networ
                for update in carrier.provider.session.updates)
 
 
+def test_our_own_table_sent_back_is_no_leak_and_hides_none(network: Network) -> None:
+    """FRR sends it back unless it has an export filter."""
+    carrier = Carrier(network)
+    carrier.customer.send(b"".join(
+        carrier.customer.announcement([prefix_of(2 * LIMIT + n)], [64501, 64500, 200_000 + n])
+        for n in range(2 * LIMIT)))
+    carrier.announce(range(LIMIT))
+    carrier.wait_passed_on(LIMIT)
+
+    carrier.announce([LIMIT], first_prefix=LIMIT)
+    carrier.wait_stopped()
+
+
 def test_a_leak_that_is_over_does_not_count_against_a_later_limit(network: Network) -> None:
     carrier = Carrier(network, max_prefixes=20_000)
     carrier.announce(range(3 * LIMIT))

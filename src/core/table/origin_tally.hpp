@@ -11,7 +11,8 @@ struct OriginTally {
 
   // Only routes that could go to a provider, were they accepted.
   static bool counts(Assessment assessment) {
-    return assessment.reach == Reach::everyone && assessment.rejection != Rejection::route_leak;
+    return assessment.reach == Reach::everyone && assessment.rejection != Rejection::route_leak &&
+           assessment.rejection != Rejection::own_as;
   }
 };
 

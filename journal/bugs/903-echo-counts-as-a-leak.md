@@ -1,0 +1,17 @@
+# A customer that sent our table back was closed as a leak
+
+**Found by:** a model testing the connectors, with FRR. It is in c543695c too.
+
+**How it showed:** FRR without an export filter sends our routes back, with our AS in their paths. With default settings its session ended for over 4,000 origins, and again after each return.
+
+**Cause:** The count of origins took every route that could go to a provider were it accepted. No rule can accept a path with our own AS.
+
+**Fix:** `OriginTally::counts` leaves those out, for the limit and for `plan`.
+
+**Not changed:** An explicit `max_prefixes` still counts them, where BIRD's `receive limit` does not, so the finder's case with a limit of 100 still closes the session.
+Kestrel stores such paths, for `explain` and for a reload that changes the AS, and that limit is the only bound on a neighbor's share of memory. The manual says that it counts before policy; the migration guide now names this difference.
+No change was tried.
+
+**Test:** `test_our_own_table_sent_back_is_no_leak_and_hides_none`, which failed before the fix.
+
+**Cost:** None expected; it was not measured.
