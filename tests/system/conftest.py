@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from harness.network import Network, enter_user_namespace
+from harness.network import Network, enter_user_namespace, keep_temporary_files_in_memory
 from harness.paths import REPOSITORY, SANITIZED
 from harness.schedule import LongestFirst, name_of, read_durations, record_durations
 
@@ -28,6 +28,7 @@ def pytest_configure(config: pytest.Config) -> None:
     # Only a process without threads may do this. Parallel workers inherit it from their parent.
     if not hasattr(config, "workerinput"):
         enter_user_namespace()
+        keep_temporary_files_in_memory()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 

@@ -14,6 +14,7 @@ from typing import Any
 
 from .waiting import PATIENCE, wait_for
 
+CLONE_NEWNS = 0x20000
 CLONE_NEWUSER = 0x10000000
 CLONE_NEWNET = 0x40000000
 PR_SET_THP_DISABLE = 41
@@ -38,6 +39,13 @@ def enter_user_namespace() -> None:
     Path("/proc/self/gid_map").write_text(f"0 {group} 1")
     _checked(LIBC.unshare(CLONE_NEWNET), "creating a network namespace")
     os.environ["PATH"] += ":/usr/sbin:/sbin"
+
+
+def keep_temporary_files_in_memory() -> None:
+    """Many tests at once stall a real disk for each other. A test of a slow disk brings its own."""
+    _checked(LIBC.unshare(CLONE_NEWNS), "creating a mount namespace")
+    _checked(LIBC.mount(b"tests", b"/dev/shm", b"tmpfs", 0, None), "mounting a tmpfs")
+    tempfile.tempdir = os.environ["TMPDIR"] = "/dev/shm"
 
 
 @contextlib.contextmanager
