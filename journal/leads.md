@@ -15,9 +15,13 @@ Models that tested the daemon or read a fix left these. None has been reproduced
   and reset 2 and 8 healthy sessions (seen). Without `--plain` all held. It may be [the known starvation](bugs/001-deadlines-of-starved-hubs.md), but one router's hold timer expired 2.5 s after the relay had taken a message for it.
 - During the 20 s stall of [324](bugs/324-takeover-stalls-a-reload.md), the daemon ended healthy sessions with 4/0 in 2 of 4 runs, perhaps with their keepalives unread (seen). A reading of `has_hold_time_expired` showed no fault.
 - In another campaign at that load, a route server did not suspect a link in 8.6 s of a cut, 10 s after a handshake that was itself cut (seen once; `--seed 5051`). It may have been [313](bugs/313-cut-after-a-slow-handshake.md).
+- FRR with `extended-optional-parameters` refuses our OPEN with 2/0 (seen, and not traced).
+- After a crash and a quick restart, FRR ended the new session when its old BFD session timed out, also without graceful restart. BIRD did so with BFD times of 2 s and a multiplier of 20 (seen at 350067ea; see [867](bugs/867-quick-restart-beside-bfd.md)).
 
 ## Repair
 
+- In a graceful restart's deferral, losing a neighbor left holes of about 0.15 s in the kernel (seen once).
+- After `drain --keep`, iBGP neighbors had gaps of up to 1.1 s, and a `send_backup` neighbor gaps of 20 ms and once 0.7 s (seen, and not traced).
 - `colleagues_exit` reads only the head of a path in a catalog with tails, so such a colleague's route is probably not hurried after a cut.
 - In a detour, the withdrawal for an export filter that refuses the new route also waits, so new routes may overtake it as in [217](bugs/217-detours-trip-a-limit.md).
 - A random mesh showed brief gaps and dead routes after a kill and after a neighbor's removal (seen once, and not traced).
@@ -69,8 +73,13 @@ These leads were followed up.
 | `changed` misses a new `reason_code` | Real: [543](bugs/543-changed-misses-a-reason-code.md) |
 | `changed` misses new records in the RPKI file | No fault. The daemon follows that file without a reload, and the manual says that records do not count |
 
+`wait established` passed in one of three tries after a reload that both reset a session and lowered its limit (seen, and not traced).
+
 These come from reading, and were not run.
 
+- No alert fires for an RTR cache that answers with no records, or for a BMP collector that connects and never reads.
+- `list_everything()` and `list_links()` repeat an interrupted listing without end.
+- `plan` omits "Not known" when only `install` rules test a new RPKI cache.
 - If two transfers in RTR version 2 break off, and one in version 1 works between them, the cache stays at version 1 until it reconnects. Its ASPAs are dropped meanwhile. That is how a cache of another draft looks too.
 - `disable` changes nothing while the file has `enabled = false`. So a rollback of that key enables the neighbor, as a reload does.
 

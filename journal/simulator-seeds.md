@@ -74,3 +74,5 @@ All are open. Each was traced by printing every router's choices for the failing
 | `--reloads --route-server` 8100015000 | [816](bugs/816-old-deadline-withdraws-a-clients-route.md) |
 | `--features` 8100113154 | 0.3 ms after a link became suspect, r3 announced that link's route, while its kernel already used the backup. By reading, the kernel moves all routes at once and the table in slices, and a suspect link's route may be announced in between. That is not proved. The seed passes at 0b9a948f |
 | `--route-server` 8100195118 | Under 1 ms after r4 asked for a refresh, and at a reload, the monitor found r0 late by 4.3 s with a route for r4. It counts from r0's last change of that route, which came before their session. Whether the router or the monitor is wrong is not known. It fails at 0b9a948f too |
+
+`--meds` 920038, 921127, 7710010 and 7710092 also fail, at 350067ea and after it. They were not traced. Three never settle, and in 921127 a router's last UPDATE is not its choice, which is how the check words a flap that it catches between the two.

@@ -23,7 +23,7 @@ The tests' folders were put on a disk that froze at intervals, and log lines wer
 | frozen for 1 s in every 3, before the fix | 415 quick ones, from files that read the log | one, in a test with such an assertion |
 | frozen for 0.5 s in every 3 | all 3,150 ordinary ones | none |
 | frozen for 1 s in every 3, under the sanitizers | all 2,860 | five, all with an upgrade. Four were refused, as "the log's disk is not taking writes"; the fifth waited in vain for its upgrade's line |
-| each line logged 150 ms late | 164 that look for a line | one, and four stops that timed out, all in two files of memory tests; none was examined further |
+| each line logged 150 ms late | 164 that look for a line | none at a line. Four tests with 600 or 1,000 neighbors, each of which logs a line, ran out of time |
 
 That refusal is the daemon's intended answer to a disk that stalls for a second. So the system tests now keep their files on a tmpfs of their own, where other tests cannot stall them.
 The tests of slow and frozen disks force those with FUSE or a stopped thread, as before. The lab's and the history check's files are still on the real disk.

@@ -42,6 +42,14 @@ def test_more_clients_that_keep_their_meds_settle(seed: int) -> None:
         assert "promise 3:" not in report
 
 
+@known_race("perhaps bug 156; not traced")
+@pytest.mark.parametrize("seed", [920038, 921127, 7710010, 7710092])
+def test_untraced_seeds_with_meds_settle(seed: int) -> None:
+    report = report_on(seed, "--meds", patience=1200)
+    with symptom():
+        assert "promise 3:" not in report
+
+
 @known_race("bug 816")
 def test_a_client_is_not_withdrawn_a_route_with_time_to_spare() -> None:
     report = report_on(8100015000, "--reloads", "--route-server", patience=1200)
