@@ -8,8 +8,10 @@ And while the file's disk was stalled, the stop never ended, even after a second
 **Cause:** The sessions were closed by the running settings. Only then was the file read, on the routing thread, to see whether the next start would adopt the kernel's routes.
 
 **Fix:** The stop decides once, at its beginning, and reads the file on a thread as a reload does. If the routes will not be adopted, it is an ordinary stop for every neighbor.
-A file that cannot be read in a reload's 10 s, or before a second signal, counts as unchanged, as a faulty one already did.
+A file that cannot be read in a reload's 10 s counts as unchanged, as a faulty one already did.
 
-**Tests:** `tests/system/restarts/test_stop_before_a_new_fib.py`. The edited file and the stalled disk both failed without the fix.
+At first a second signal cut that reading short. A model testing the fix found that two quick signals then left the routes in the kernel, on a healthy disk. So the stop now always waits for it.
 
-**Cost:** Such a stop now takes the time of a drain. On a stalled disk it takes 10 s, as measured. If the disk is a FUSE one that has taken the request, Linux keeps the stopped process until it answers.
+**Tests:** `tests/system/restarts/test_stop_before_a_new_fib.py`. The edited file and the stalled disk both failed without the fix. `test_hurried_stop_leaves_kernel_routes.py` failed with its first form.
+
+**Cost:** Such a stop now takes the time of a drain. On a stalled disk it takes 10 s, as measured, even after a second signal. If the disk is a FUSE one that has taken the request, Linux keeps the stopped process until it answers.
