@@ -187,13 +187,20 @@ Columns choose_ecmp_set(Offers offers, Sources sources, Column best, unsigned mo
 }
 
 Column backup_at_another_router(Offers offers, Sources sources, Column primary, Column backup) {
-  if (!lead_to_one_router(sources, offers[primary], offers[backup])) return backup;
+  if (offers[primary].assessment().reach > Reach::customers ||
+      !lead_to_one_router(sources, offers[primary], offers[backup]))
+    return backup;
+  const auto is_denied_the_primary = [&](Offer it) {
+    using enum Relationship;
+    const Relationship kind = sources[it.source()].relationship;
+    return kind == provider || kind == peer || kind == route_server;
+  };
   const auto neighbor_of = [&](Offer it) {
     return sources[it.source()].neighbor_slot(it.source());
   };
   Columns unfit;
   for (Column column = 0; const Offer one : offers) {
-    if (one.source() == local_slot || is_internal(one, sources) || one.assessment().discards ||
+    if (one.source() == local_slot || !is_denied_the_primary(one) || one.assessment().discards ||
         one.assessment().is_served || one.assessment().linger != Linger::no ||
         !sources[one.source()].is_usable() || neighbor_of(one) == neighbor_of(offers[primary]) ||
         lead_to_one_router(sources, offers[primary], one))

@@ -54,9 +54,9 @@ inline std::optional<Offer> choose_best(std::span<const Offer> offers,
 Columns choose_ecmp_set(std::span<const Offer> offers, std::span<const Source> sources, Column best,
                         unsigned most);
 
-// A `backup` with the next hop of `primary` fails together with it, and the best eBGP route to
-// another router then takes its place. An iBGP route does not: if only the primary's session ends,
-// nothing is withdrawn, and that route's border may go on sending the packets to us.
+// A `backup` with the next hop of `primary` fails together with it. The best route to another
+// router then takes its place, among those of neighbors that may not have the primary from us. Any
+// other neighbor could send the packets back, if only the primary's session ends.
 Column backup_at_another_router(std::span<const Offer> offers, std::span<const Source> sources,
                                 Column primary, Column backup);
 

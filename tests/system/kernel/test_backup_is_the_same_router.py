@@ -16,7 +16,7 @@ from harness.kestrel import Kestrel
 from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.router import Router
-from harness.speaker import Connection, Speaker
+from harness.speaker import Connection, Speaker, start_with
 from harness.waiting import wait_equal, wait_for
 
 
@@ -63,6 +63,27 @@ def test_provider_with_a_session_for_each_family(network: Network, loss: str) ->
         wait_equal(lambda: len(kestrel.query("show", "route", PREFIX)), 2)
         kestrel.wait_settled()
         wait_equal(lambda: gateway_to(kestrel.host, INSIDE), cable.far.ipv4)
+
+
+@pytest.mark.parametrize("twins_are, other_is",
+                         [("route-server", "sibling"), ("customer", "provider")])
+def test_no_backup_at_a_neighbor_that_has_our_route(network: Network, twins_are: str,
+                                                    other_is: str) -> None:
+    """It could lose a session of its own at the same moment, and have us as its backup."""
+    kestrel = Kestrel(network)
+    kestrel.more_config = "[fib]\n[[policy.last]]\nset_preference = 50\n"
+    twins = [Speaker(network, 64501).attach(kestrel, twins_are) for _ in range(2)]
+    other = Speaker(network, 64502).attach(kestrel, other_is, **{"import": "last"})
+    start_with(kestrel, *twins, other)
+    other.announce(PREFIX)
+    for twin in twins:
+        twin.announce(PREFIX, more=via("10.0.0.101"))
+    for speaker in (*twins, other):
+        end_table(speaker)
+    wait_equal(lambda: len(kestrel.query("show", "route", PREFIX)), 3)
+    wait_equal(lambda: gateway_to(kestrel.host, INSIDE), "10.0.0.101")
+    kestrel.wait_settled()
+    wait_for(lambda: not has_member(kestrel, other.address), "a group without that neighbor")
 
 
 def start_client(network: Network, reflector_count: int) -> Kestrel:
