@@ -4,30 +4,23 @@ Four Kestrels stand in a line and form a full iBGP mesh between loopbacks: borde
 border. Each border has a provider for the prefix. FRR gives all its kernel routes metric 20.
 """
 
+import contextlib
 import itertools
+from collections.abc import Callable
 
 from harness.border import PREFIX, end_table
 from harness.cable import Cable
 from harness.kernel import gateways_to
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
+from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker
-from harness.waiting import wait_equal
+from harness.waiting import wait_equal, wait_for
 
 
-def gateways_in_use(router: Kestrel) -> set[str | None]:
-    """Waits until the kernel has what the router chooses from both exits."""
-    wait_equal(lambda: len(router.query("show", "route", PREFIX)), 2)
-    routes = router.query("explain", PREFIX)
-    count = sum(1 for route in routes if route.get("best") or route.get("shares"))
-    wait_equal(lambda: len(set(gateways_to(router.host, PREFIX))), count)
-    router.ctl("wait", "settled")
-    return set(gateways_to(router.host, PREFIX))
-
-
-def run(network: Network, multipath: int, link_costs: list[int] | None) -> tuple[bool, bool]:
-    """Returns whether each inner router sends packets to the other."""
+def start(network: Network, multipath: int,
+          link_costs: list[int] | None) -> Callable[[], tuple[bool, bool]]:
+    """Returns a probe of whether each inner router sends packets to the other."""
     routers = [Kestrel(network) for _ in range(4)]
     cables = [Cable(at + 1, routers[at].host, routers[at + 1].host) for at in range(3)]
     for at, router in enumerate(routers):
@@ -51,21 +44,28 @@ def run(network: Network, multipath: int, link_costs: list[int] | None) -> tuple
         end_table(provider)
     for router in routers:
         wait_equal(lambda: router.summary()["established"], len(router.neighbors))
-    return (cables[1].far.ipv4 in gateways_in_use(routers[1]),
-            cables[1].near.ipv4 in gateways_in_use(routers[2]))
+    for router in routers[1:3]:
+        wait_equal(lambda: len(router.query("show", "route", PREFIX)), 2)
+        wait_for(lambda: gateways_to(router.host, PREFIX), "a kernel route")
+        router.wait_settled()
+    return lambda: (cables[1].far.ipv4 in gateways_to(routers[1].host, PREFIX),
+                    cables[1].near.ipv4 in gateways_to(routers[2].host, PREFIX))
 
 
-@known_bug("bug 921")
+@known_race("bug 921")
 def test_equal_metrics_make_multipath_loop(network: Network) -> None:
-    crossings = run(network, multipath=2, link_costs=None)
+    crossings = start(network, multipath=2, link_costs=None)
+    with contextlib.suppress(AssertionError):
+        wait_equal(crossings, (True, True), patience=10)
     with symptom():
-        assert not all(crossings)
+        assert not all(crossings())
 
 
 def test_single_path_control(network: Network) -> None:
-    assert not all(run(network, multipath=1, link_costs=None))
+    """Both use the first border, which has the lower identifier."""
+    wait_equal(start(network, multipath=1, link_costs=None), (False, True))
 
 
 def test_true_metrics_control(network: Network) -> None:
     """The first inner router has metric 20 to both borders here too, and is right to use both."""
-    assert run(network, multipath=2, link_costs=[20, 10, 10]) == (True, False)
+    wait_equal(start(network, multipath=2, link_costs=[20, 10, 10]), (True, False))
