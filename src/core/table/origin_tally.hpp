@@ -11,8 +11,7 @@ struct OriginTally {
 
   // Only routes that could go to a provider, were they accepted.
   static bool counts(Assessment assessment) {
-    return assessment.reach == Reach::everyone && assessment.rejection != Rejection::route_leak &&
-           assessment.rejection != Rejection::own_as;
+    return assessment.reach == Reach::everyone && assessment.rejection != Rejection::route_leak;
   }
 };
 

@@ -1,8 +1,11 @@
 """Moving the MRT files to an archive loses no record, however often it is done."""
 
 import os
+import tempfile
 import time
 from pathlib import Path
+
+import pytest
 
 from harness.kestrel import Kestrel
 from harness.network import Network
@@ -10,6 +13,12 @@ from harness.speaker import Speaker, start_with
 from harness.waiting import wait_for
 
 PREFIXES = ["192.0.2.0/24", "198.51.100.0/24"]
+
+
+@pytest.fixture(autouse=True)
+def real_disk(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Before Linux 6.6, a tmpfs takes no extended attributes."""
+    monkeypatch.setattr(tempfile, "tempdir", "/tmp")
 
 
 def make_folders(kestrel: Kestrel) -> tuple[Path, Path]:
