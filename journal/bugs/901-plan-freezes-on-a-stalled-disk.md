@@ -8,6 +8,8 @@
 
 **Fix:** The job does that too. A reload still looks at the control sockets' paths on the routing thread, but those are on the disk of the sockets, not of the configuration.
 
+**Broken by the first version:** `absolute` throws for an empty path or a removed working folder, and nothing catches that on the job's thread, so the daemon died. A model testing the fix found it. That call now reports by its error code.
+
 **Test:** `tests/system/operations/test_plan_on_a_stalled_disk.py`. It failed before the fix.
 
 **Cost:** None expected; it was not measured.

@@ -1,6 +1,6 @@
 """Bug 901: while the configuration's disk did not answer, `plan` froze the routing."""
 
-from harness.control import start_kestrelctl
+from harness.control import RawClient, start_kestrelctl
 from harness.freezing_disk import serve_config_from_a_freezing_disk
 from harness.kestrel import Kestrel
 from harness.network import Network
@@ -28,3 +28,11 @@ def test_routing_goes_on_and_the_plan_gives_up(network: Network) -> None:
         kestrel.assert_never_reset(customer)
     finally:
         frozen.unlink()
+
+
+def test_a_path_that_has_no_folder_is_refused(network: Network) -> None:
+    kestrel = Kestrel(network)
+    kestrel.start()
+    client = RawClient.asking(kestrel, "plan", "")
+    assert not list(client.output()) and client.ending is not None
+    assert kestrel.answers()

@@ -70,8 +70,10 @@ std::filesystem::path spelled_like(const std::filesystem::path& own,
   namespace fs = std::filesystem;
   std::error_code missing;
   if (fs::equivalent(path, own, missing)) return own;
-  const bool is_beside =
-      fs::equivalent(fs::absolute(path).parent_path(), fs::absolute(own).parent_path(), missing);
+  const auto folder_of = [&](const fs::path& file) {
+    return fs::absolute(file, missing).parent_path();
+  };
+  const bool is_beside = fs::equivalent(folder_of(path), folder_of(own), missing);
   return is_beside ? own.parent_path() / path.filename() : path;
 }
 
