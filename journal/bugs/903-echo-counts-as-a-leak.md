@@ -6,7 +6,9 @@
 
 **Cause:** The count of origins took every route that could go to a provider were it accepted. No rule can accept a path with our own AS.
 
-**Fix:** `OriginTally::counts` leaves those out, for the limit and for `plan`.
+**Fix:** A path with the AS that this neighbor knows us by gets a narrower reach, so neither the limit nor `plan` counts it. That AS cannot change without a new session.
+
+**A first fix** left out every path with any AS of ours. A model testing it had a reload give up one of `other_asns`, and 12,000 uncounted origins reached a provider for half a second. A second test now covers that.
 
 **Not changed:** An explicit `max_prefixes` still counts them, where BIRD's `receive limit` does not, so the finder's case with a limit of 100 still closes the session.
 Kestrel stores such paths, for `explain` and for a reload that changes the AS, and that limit is the only bound on a neighbor's share of memory. The manual says that it counts before policy; the migration guide now names this difference.

@@ -69,6 +69,17 @@ def test_our_own_table_sent_back_is_no_leak_and_hides_none(network: Network) -> 
     carrier.wait_stopped()
 
 
+def test_paths_through_another_as_of_ours_count_since_a_reload_may_give_it_up(
+        network: Network) -> None:
+    carrier = Carrier(network)
+    carrier.kestrel.settings["other_asns"] = [64999]
+    carrier.kestrel.reload()
+    carrier.customer.send(b"".join(
+        carrier.customer.announcement([prefix_of(n)], [64501, 64999, 200_000 + n])
+        for n in range(LIMIT + 1)))
+    carrier.wait_stopped()
+
+
 def test_a_leak_that_is_over_does_not_count_against_a_later_limit(network: Network) -> None:
     carrier = Carrier(network, max_prefixes=20_000)
     carrier.announce(range(3 * LIMIT))

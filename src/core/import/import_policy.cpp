@@ -364,7 +364,10 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
 
   if (has_well_known && is_shutting_down(profile, received, *effective)) assessment.preference = 0;
   const bool is_default = prefix_class.default_route_of.has_value();
-  const Reach usual = business_reach(profile, received, is_ours_, is_default);
+  Reach usual = business_reach(profile, received, is_ours_, is_default);
+  // What we sent has come back. No reload can accept it in this session, so it is no leak.
+  if (assessment.rejection == Rejection::own_as && received.path_contains(profile.session_asn))
+    usual = std::min(usual, Reach::customers);
   if (profile.note_unclaimed && !is_ours_ && !received.only_to_customer && !is_default &&
       assessment.rejection == Rejection::none &&
       narrowed(Reach::everyone, *effective) == Reach::everyone) {

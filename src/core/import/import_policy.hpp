@@ -18,6 +18,7 @@ struct ImportProfile {
   Slot source = local_slot;
   Asn own_asn{};
   std::vector<Asn> other_asns;  // ours too
+  Asn session_asn{};            // the one that this neighbor knows us by
   RouterId own_id{};
   RouterId cluster_id{};
   Asn neighbor_asn{};

@@ -91,6 +91,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
   return {.source = slot,
           .own_asn = router.config->asn,
           .other_asns = router.config->other_asns,
+          .session_asn = neighbor.session.local_as.value_or(router.config->asn),
           .own_id = router.config->id,
           .cluster_id = router.cluster_id(),
           .neighbor_asn = asn,
