@@ -8,6 +8,8 @@
 
 **Fix:** A range is awaited from the reload that ends its last session until it has one, or is removed or disabled. If a reload removes it and adds other ranges, those are awaited in its place.
 
-**Test:** `tests/system/operations/test_wait_overlooks_a_range.py`. Four new cases failed before the fix. The password's case checks that the range is awaited, and does not sit out the 120 s; the finder's script does.
+**Broken by the first version:** A model testing it moved the lost caller to another entry, or disabled it, and every later wait failed. The roster now remembers which callers were cut off, and awaits nothing once each is back, disabled or listed by address.
+
+**Test:** `tests/system/operations/test_wait_overlooks_a_range.py`. Four new cases failed before the fix, and three more with its first version. The password's case checks that the range is awaited, and does not sit out the 120 s; the finder's script does.
 
 **Cost:** A range whose callers never return now fails every later wait, as a listed neighbor that is down does.

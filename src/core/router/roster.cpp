@@ -93,6 +93,10 @@ Claim claim_to_a_range(const Neighbor& neighbor) {
 
 void Roster::reconfigure(Instant now) {
   take_med_stance();
+  if (!awaited_range()) {
+    awaited_ranges_.clear();
+    cut_off_.clear();
+  }
   const std::vector<NeighborConfig> wanted = wanted_under(*parts_.settings.config);
   const std::vector<Neighbor*> kept = predecessors(wanted);
   Neighbors old = std::exchange(neighbors_, Neighbors(wanted.size()));
@@ -113,7 +117,9 @@ void Roster::reconfigure(Instant now) {
     neighbors_[i]->reconfigure(wanted[i], now);
     if (!wanted[i].range) continue;
     next_expiry_ = now + expiry_interval;
-    if (was_established) awaited_ranges_.insert(*wanted[i].range);
+    if (!was_established || neighbors_[i]->is_established()) continue;
+    awaited_ranges_.insert(*wanted[i].range);
+    cut_off_.insert(wanted[i].session.address);
   }
   for (const auto& neighbor : neighbors_) {
     const std::optional<Prefix>& range = neighbor->config().range;
@@ -136,6 +142,7 @@ void Roster::await_ranges(const Neighbors& removed) {
   for (const std::unique_ptr<Neighbor>& caller : removed) {
     if (!caller || !caller->config().range || !caller->is_established()) continue;
     has_lost_any = true;
+    cut_off_.insert(caller->config().session.address);
     const NeighborConfig* range = range_for(config, caller->config().session.address);
     if (range != nullptr && range->enabled) awaited_ranges_.insert(*range->range);
   }
@@ -146,6 +153,16 @@ void Roster::await_ranges(const Neighbors& removed) {
     if (has_lost_any && entry.enabled && !before.contains(*entry.range))
       awaited_ranges_.insert(*entry.range);
   }
+}
+
+std::optional<Prefix> Roster::awaited_range() const {
+  const auto is_seen_to = [this](const Address& address) {
+    return std::ranges::any_of(at(address), [](const Neighbor* neighbor) {
+      return !neighbor->config().range || !neighbor->session().is_enabled();
+    });
+  };
+  if (awaited_ranges_.empty() || std::ranges::all_of(cut_off_, is_seen_to)) return std::nullopt;
+  return *awaited_ranges_.begin();
 }
 
 void Roster::index_addresses() {
@@ -305,6 +322,7 @@ Instant Roster::run_timers(Instant now) {
 
 void Roster::neighbor_up(const Neighbor& neighbor) {
   if (const auto& range = neighbor.config().range) awaited_ranges_.erase(*range);
+  cut_off_.erase(neighbor.config().session.address);
   if (is_client_from_range(neighbor) && neighbor.history().established_count == 1)
     unpooled_.insert(neighbor.config().session.asn);
   reflecting_changed(neighbor);

@@ -46,8 +46,9 @@ class Roster : private NeighborObserver {
     return slot < by_slot_.size() ? by_slot_[slot] : nullptr;
   }
   [[nodiscard]] std::vector<Neighbor*> at(const Address& address) const;
-  // The ranges that a reload left in place of callers' sessions, until each has had one.
-  [[nodiscard]] const std::set<Prefix>& awaited_ranges() const { return awaited_ranges_; }
+  // A range that a reload left in place of callers' sessions, until it has had one, or each of
+  // those callers is back, disabled or listed by its address.
+  [[nodiscard]] std::optional<Prefix> awaited_range() const;
   // Changes whenever a neighbor comes or goes, or its settings may have changed.
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
   void carry(auto& archive) {
@@ -55,6 +56,9 @@ class Roster : private NeighborObserver {
     std::vector awaited(awaited_ranges_.begin(), awaited_ranges_.end());
     archive("awaited range?", awaited);
     awaited_ranges_.insert(awaited.begin(), awaited.end());
+    std::vector cut_off(cut_off_.begin(), cut_off_.end());
+    archive("caller that was cut off?", cut_off);
+    cut_off_.insert(cut_off.begin(), cut_off.end());
   }
 
  private:
@@ -87,6 +91,7 @@ class Roster : private NeighborObserver {
   std::map<Address, Penalty> penalties_;  // of callers that are no longer among the neighbors
   std::set<Prefix> ranges_;               // as of the last reload
   std::set<Prefix> awaited_ranges_;
+  std::set<Address> cut_off_;  // the callers for whose sake they are awaited
   RateLimit sighting_lines_{10, Seconds{10}};
   Instant next_expiry_ = never;
   std::set<Asn> unpooled_;  // whose clients from a range have come or gone

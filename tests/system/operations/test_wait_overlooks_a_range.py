@@ -74,3 +74,20 @@ def test_the_wait_ends_when_the_caller_has_its_new_as(network: Network) -> None:
     customer.start()
     kestrel.ctl("wait", "established")
     assert kestrel.summary()["established"] == 1
+
+
+@pytest.mark.parametrize("place", [{"address": "10.0.0.2"}, {"range": "10.0.0.0/25"}],
+                         ids=["address", "narrower"])
+def test_the_wait_ends_when_the_caller_has_another_entry(network: Network, place: Record) -> None:
+    kestrel, _ = after_editing_a_range(network, {"asn": 64510})
+    kestrel.ctl("confirm")
+    kestrel.neighbors.append({"asn": 64501, "relationship": "customer", **place})
+    kestrel.reload()
+    kestrel.ctl("wait", "established")
+    assert kestrel.summary()["established"] == 1
+
+
+def test_the_wait_ends_when_the_caller_is_disabled(network: Network) -> None:
+    kestrel, customer = after_editing_a_range(network, {"password": "typo"})
+    kestrel.ctl("disable", customer.address)
+    kestrel.ctl("wait", "established")

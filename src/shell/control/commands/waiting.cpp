@@ -43,8 +43,8 @@ Answer wait_established(const Router& router, Request& request) {
                       [&router, neighbor] { return unless_established(router, *neighbor); });
   }
   return wait_until(deadline, [&router] {
-    if (const std::set<Prefix>& ranges = router.roster().awaited_ranges(); !ranges.empty())
-      return "the range " + to_string(*ranges.begin()) + " has had no session since the reload";
+    if (const std::optional<Prefix> range = router.roster().awaited_range())
+      return "the range " + to_string(*range) + " has had no session since the reload";
     const auto down = std::ranges::find_if(router.neighbors(), [&](const auto& neighbor) {
       const bool is_wanted = neighbor->session().is_enabled() || neighbor->is_down_over_limit();
       return is_wanted && !unless_established(router, *neighbor).empty();
