@@ -24,3 +24,5 @@
 | one reflector's session ends | no packet moves | the last prefix goes to the farther exit for 0.17 s |
 
 It was not kept. Nothing is withdrawn when one reflector ends, so routers on the way to the farther exit still prefer the nearer one, and would send those packets back. That loop was reasoned and not run. It would come with every restart of a reflector, which is harmless today. A group of three, with the twin before the other exit, would serve both cases, but the pool of nexthop objects knows only one backup.
+
+**Also open: a link-local second session.** Over such a session, IPv4 routes have the router's IPv6 address as their next hop, so the two are not seen to be one router. `test_second_session_is_link_local` is marked. [A patch](../experiments/backup-twin-by-identifier.patch) that also compares the AS and the BGP identifier was built, and passes that test and the others of its file. It came too late to be tried further, and is not applied. By reading, it would also pass over a parallel link to the same router, which is the better backup, so it should compare the links too.

@@ -13,7 +13,7 @@ from harness.border import INSIDE, PREFIX, end_table, via
 from harness.cable import Cable
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
+from harness.known_bugs import known_bug, known_race, symptom
 from harness.network import Network
 from harness.router import Router
 from harness.speaker import Connection, Speaker, start_with
@@ -117,3 +117,25 @@ def test_two_reflectors(network: Network) -> None:
 def test_two_reflectors_control(network: Network) -> None:
     kestrel = start_client(network, 1)
     wait_for(lambda: has_member(kestrel, "10.0.0.102"), "a backup at the far exit")
+
+
+@known_race("bug 924, beside a link-local session")
+def test_second_session_is_link_local(network: Network) -> None:
+    kestrel = Kestrel(network)
+    kestrel.more_config = "[fib]\n"
+    first, second = (Kestrel(network, asn, originate=[PREFIX]) for asn in (64501, 64502))
+    second.more_config = "[[policy.longer]]\nprepend = 2\n"
+    cable = Cable(1, kestrel.host, first.host)
+    for router, other, role, end in ((kestrel, first, "provider", cable.far),
+                                     (first, kestrel, "customer", cable.near)):
+        for address in (end.ipv4, f"{end.link_local}%{end.name}"):
+            router.add_neighbor(other, role, address=address)
+    kestrel.add_neighbor(second, "provider")
+    second.add_neighbor(kestrel, "customer", export="longer")
+    for router in (kestrel, first, second):
+        router.start()
+    wait_equal(lambda: len(kestrel.query("show", "route", PREFIX)), 3)
+    wait_equal(lambda: gateway_to(kestrel.host, INSIDE), cable.far.ipv4)
+    kestrel.wait_settled()
+    with symptom():
+        assert has_member(kestrel, second.address)
