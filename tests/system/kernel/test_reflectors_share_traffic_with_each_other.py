@@ -61,7 +61,7 @@ def test_reflectors_use_only_the_client(network: Network, is_numbered: bool) -> 
     _, sender, *reflectors = start_fabric(network, is_numbered, origins=1)
     wait_for_links(sender, 2)
     for reflector in reflectors:
-        wait_equal(lambda: sharing(reflector), 0)
+        assert sharing(reflector) == 0
         wait_for_links(reflector, 1)
 
 
