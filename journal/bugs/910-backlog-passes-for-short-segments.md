@@ -24,3 +24,6 @@ In 32 trials with BFD filtered from a cut of 2.5 or 4.5 s onwards, and from 0 to
 **What remains:** The size of segments is still only evidence. A short segment that a frozen neighbor's TCP resends alone, after a timeout late in its backlog, would pass for a keepalive. No trace showed that.
 
 The cases at 256 kbit/s take up to 13.3 s. In the slowest one traced, the verdict came after about 11.3 s. The observer's acknowledgements wait in the same slow queue, and its own link was suspect until about 13 s.
+
+**Broken by the first version:** It renamed the record `short segments` of the upgrade's state, so a model testing it had an upgrade from the previous program refused after a short cut.
+That record is read and written again, and the new one is optional. `test_upgrade_during_a_doubt.py` checks the names, and fails with the first version.

@@ -69,7 +69,10 @@ class LifeWatch {
       archive("bytes", bytes);
       archive("segments", segments);
       archive("delivered", delivered);
-      archive("short since", short_since);
+      bool were_segments_short = short_since != never;
+      archive("short segments", were_segments_short);
+      archive("short since?", short_since);
+      if (were_segments_short && short_since == never) short_since = last_arrival;
       archive("cut", was_cut);
       archive("BFD has stopped", has_bfd_stopped);
     }
