@@ -8,13 +8,15 @@
 
 **Fix.** If the backup leads to the same router as the only route in use, the best usable route to another router takes its place, among those of neighbors that may not have our route. So the route in use is no customer's, and the backup is a provider's, a peer's or a route server's. Such a neighbor cannot send the packets back, whichever of the two fails, the next hop or only its session.
 
-**A wrong guess.** At first any eBGP route counted as safe, since its path does not pass through our AS. A model testing the fix put two siblings at an exchange and killed one of its two route servers. Each sibling had the other as its backup, and packets looped for 0.15 s. `test_no_backup_at_a_neighbor_that_has_our_route` fails with that version, and the tester's script now loses no packet.
+**A wrong guess.** At first any eBGP route counted as safe, since its path does not pass through our AS. A model testing the fix put two siblings at an exchange and killed one of its two route servers. Each sibling had the other as its backup, and packets looped for 0.15 s. `test_no_backup_that_may_fail_with_the_session` fails with that version, and the tester's script now loses no packet.
 
-**Cost.** When just one of the two sessions ends, packets take the other exit until the routes are rewritten. They used to stay where they were. Choosing a backup takes one more comparison of next hops, and no time was measured.
+**A second one.** With one of two route servers killed, packets then went to a provider that had the routes only from that server, and were lost for 0.09 to 0.17 s. A route server forwards nothing, and many lose it at once, so its routes keep the other server's as their backup, as before the fix.
+
+**Cost.** When just one of the two sessions ends, packets take the other exit until the routes are rewritten. They used to stay where they were, and are lost for that time if the other exit has just lost the route too. Choosing a backup takes one more comparison of next hops, and no time was measured.
 
 **Test.** `tests/system/kernel/test_backup_is_the_same_router.py`. Both cases with the provider fail without the fix, and the finder's script for them now loses no route. `test_two_reflectors` is marked.
 
-**What stays open.** For a customer's route, or if the only other exit is an iBGP route or a sibling's, the backup is still the same next hop. Behind two reflectors, the finder's script showed 0.47 s without a route.
+**What stays open.** For a customer's or a route server's route, or if the only other exit is an iBGP route or a sibling's, the backup is still the same next hop. Behind two reflectors, the finder's script showed 0.47 s without a route.
 
 **The attempt.** [A patch](../experiments/backup-at-another-ibgp-exit.patch) to the first version of the fix lets an iBGP route take the backup's place too. It was built and run with 40,000 prefixes and two scripted reflectors, once for each case.
 

@@ -187,7 +187,9 @@ Columns choose_ecmp_set(Offers offers, Sources sources, Column best, unsigned mo
 }
 
 Column backup_at_another_router(Offers offers, Sources sources, Column primary, Column backup) {
-  if (offers[primary].assessment().reach > Reach::customers ||
+  // A route server's end says nothing of the next hop, but may take others' routes to it along.
+  if (sources[offers[primary].source()].relationship == Relationship::route_server ||
+      offers[primary].assessment().reach > Reach::customers ||
       !lead_to_one_router(sources, offers[primary], offers[backup]))
     return backup;
   const auto is_denied_the_primary = [&](Offer it) {

@@ -66,10 +66,11 @@ def test_provider_with_a_session_for_each_family(network: Network, loss: str) ->
 
 
 @pytest.mark.parametrize("twins_are, other_is",
-                         [("route-server", "sibling"), ("customer", "provider")])
-def test_no_backup_at_a_neighbor_that_has_our_route(network: Network, twins_are: str,
-                                                    other_is: str) -> None:
-    """It could lose a session of its own at the same moment, and have us as its backup."""
+                         [("peer", "sibling"), ("route-server", "sibling"),
+                          ("customer", "provider"), ("route-server", "provider")])
+def test_no_backup_that_may_fail_with_the_session(network: Network, twins_are: str,
+                                                  other_is: str) -> None:
+    """The other could lose its own route at the same moment, and even have us as its backup."""
     kestrel = Kestrel(network)
     kestrel.more_config = "[fib]\n[[policy.last]]\nset_preference = 50\n"
     twins = [Speaker(network, 64501).attach(kestrel, twins_are) for _ in range(2)]
