@@ -9,6 +9,7 @@
 **Fix:** A range is awaited from the reload that ends its last session until it has one, or is removed or disabled. If a reload removes it and adds other ranges, those are awaited in its place.
 
 **Broken by the first version:** A model testing it moved the lost caller to another entry, or disabled it, and every later wait failed. The roster now remembers which callers were cut off, and awaits nothing once each is back, disabled or listed by address.
+A second model then found that the callers of a range that was retired outright stayed on that list. They now join it only if a range is awaited for them.
 
 **Test:** `tests/system/operations/test_wait_overlooks_a_range.py`. Four new cases failed before the fix, and three more with its first version. The password's case checks that the range is awaited, and does not sit out the 120 s; the finder's script does.
 

@@ -138,20 +138,24 @@ void Roster::await_ranges(const Neighbors& removed) {
     if (entry.range && awaited.erase(*entry.range) != 0 && entry.enabled)
       awaited_ranges_.insert(*entry.range);
   }
-  bool has_lost_any = !awaited.empty();
+  std::vector<Address> lost;
   for (const std::unique_ptr<Neighbor>& caller : removed) {
     if (!caller || !caller->config().range || !caller->is_established()) continue;
-    has_lost_any = true;
-    cut_off_.insert(caller->config().session.address);
-    const NeighborConfig* range = range_for(config, caller->config().session.address);
-    if (range != nullptr && range->enabled) awaited_ranges_.insert(*range->range);
+    const Address& address = lost.emplace_back(caller->config().session.address);
+    const NeighborConfig* range = range_for(config, address);
+    if (range == nullptr || !range->enabled) continue;
+    awaited_ranges_.insert(*range->range);
+    cut_off_.insert(address);
   }
+  const bool has_lost_any = !lost.empty() || !awaited.empty();
   const std::set<Prefix> before = std::exchange(ranges_, {});
   for (const NeighborConfig& entry : config.neighbors) {
     if (!entry.range) continue;
     ranges_.insert(*entry.range);
-    if (has_lost_any && entry.enabled && !before.contains(*entry.range))
-      awaited_ranges_.insert(*entry.range);
+    if (!has_lost_any || !entry.enabled || before.contains(*entry.range)) continue;
+    awaited_ranges_.insert(*entry.range);
+    cut_off_.insert(lost.begin(), lost.end());
+    lost.clear();
   }
 }
 

@@ -5,6 +5,7 @@ import pytest
 from harness.kestrel import Kestrel, Record
 from harness.network import Network
 from harness.upgrades import Upgradable
+from harness.waiting import wait_equal
 
 
 def after_editing_a_range(network: Network, edit: Record) -> tuple[Kestrel, Kestrel]:
@@ -89,5 +90,22 @@ def test_the_wait_ends_when_the_caller_has_another_entry(network: Network, place
 
 def test_the_wait_ends_when_the_caller_is_disabled(network: Network) -> None:
     kestrel, customer = after_editing_a_range(network, {"password": "typo"})
+    kestrel.ctl("disable", customer.address)
+    kestrel.ctl("wait", "established")
+
+
+def test_a_retired_range_keeps_no_other_awaited(network: Network) -> None:
+    kestrel = Kestrel(network)
+    leaver, customer = (Kestrel(network, 64501) for _ in range(2))
+    for each in leaver, customer:
+        each.add_neighbor(kestrel, "provider")
+        kestrel.neighbors.append({"range": f"{each.address}/32", "asn": 64501,
+                                  "relationship": "customer"})
+    for each in kestrel, leaver, customer:
+        each.start()
+    wait_equal(lambda: kestrel.summary()["established"], 2)
+    kestrel.neighbors = [kestrel.neighbors[1] | {"password": "typo"}]
+    kestrel.reload()
+    assert_range_is_awaited(kestrel)
     kestrel.ctl("disable", customer.address)
     kestrel.ctl("wait", "established")
