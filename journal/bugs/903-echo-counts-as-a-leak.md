@@ -13,6 +13,8 @@
 **Not changed:** An explicit `max_prefixes` still counts them, where BIRD's `receive limit` does not, so the finder's case with a limit of 100 still closes the session.
 Kestrel stores such paths, for `explain` and for a reload that changes the AS, and that limit is the only bound on a neighbor's share of memory. The manual says that it counts before policy; the migration guide now names this difference.
 No change was tried.
+A customer with two sessions, only one of them under `local_as`, can also still be closed for sending on one what it heard on the other. Sparing those paths is the first fix, which leaked.
+`test_our_own_table_sent_back_trips_no_limit` has both cases, and is marked.
 
 **Test:** `test_our_own_table_sent_back_is_no_leak_and_hides_none`, which failed before the fix.
 

@@ -6,9 +6,10 @@ import pytest
 
 from harness import wire
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
-from harness.waiting import wait_equal
+from harness.waiting import wait_equal, wait_for
 
 LIMIT = 4000
 PREFIX_LIMIT_REACHED = wire.Notification(6, 1)
@@ -78,6 +79,28 @@ def test_paths_through_another_as_of_ours_count_since_a_reload_may_give_it_up(
         carrier.customer.announcement([prefix_of(n)], [64501, 64999, 200_000 + n])
         for n in range(LIMIT + 1)))
     carrier.wait_stopped()
+
+
+@known_race("bug 903")
+@pytest.mark.parametrize("keys, count", [({"max_prefixes": 100}, 101),
+                                         ({"local_as": 64999}, LIMIT + 1)],
+                         ids=["max_prefixes", "from_another_session"])
+def test_our_own_table_sent_back_trips_no_limit(network: Network, keys: dict[str, int],
+                                                count: int) -> None:
+    carrier = Carrier(network, "", **keys)
+    carrier.customer.send(b"".join(
+        carrier.customer.announcement([prefix_of(n)], [64501, 64500, 200_000 + n])
+        for n in range(count)))
+
+    def has_read_all() -> bool:
+        session = carrier.kestrel.neighbor(carrier.customer)
+        return bool(session["flaps"] or session["received"] == count)
+
+    wait_for(has_read_all, "the routes")
+    carrier.kestrel.wait_settled()
+    flaps = carrier.kestrel.neighbor(carrier.customer)["flaps"]
+    with symptom():
+        assert flaps == 0
 
 
 def test_a_leak_that_is_over_does_not_count_against_a_later_limit(network: Network) -> None:
