@@ -1,4 +1,4 @@
-# `drain` counts a route over a cut link as another route (open)
+# `drain` counted a route over a cut link as another route
 
 **Found by:** a model testing the operator's tools. The released version has the case of the cut link too.
 
@@ -6,7 +6,8 @@
 
 **Cause:** `Drain::list` asks `Source::is_eligible`, which also holds for doubted and stale sources.
 
-**Still open, with a patch that works.** [It](../experiments/drain-counts-usable-routes.patch) asks `is_usable`. Both triggers then passed in one run each, as did the control and five existing tests of `drain`.
-It came too late for an independent test, so it is not applied. By reading, it would also list the prefixes of a neighbor that has restarted and is still sending its table, which errs on the safe side.
+**Fix:** It asks `is_usable`.
 
-**Test:** `tests/system/operations/test_drain_counts_a_cut_link_as_another_route.py`, which is marked.
+**Test:** `tests/system/operations/test_drain_counts_a_cut_link_as_another_route.py`. Both triggers failed before the fix.
+
+**Cost:** By reading, it also lists the prefixes of a neighbor that has restarted and is still sending its table, which errs on the safe side.

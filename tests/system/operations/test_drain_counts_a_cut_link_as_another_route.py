@@ -1,9 +1,8 @@
-"""Bug 893: `drain` takes a route over a cut link, or a crashed neighbor's, for another route."""
+"""Bug 893: `drain` took a route over a cut link, or a crashed neighbor's, for another route."""
 
 from harness.firewall import dropping
 from harness.graceful import GracefulSpeaker
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -26,11 +25,9 @@ class Border:
     def assert_drain_lists_the_prefix(self) -> None:
         answer = self.kestrel.query("drain", self.first.address, "--keep", "--wait", "1")
         assert self.kestrel.routes() == {PREFIX: (64501,)}  # no traffic has moved
-        with symptom():
-            assert answer[-1] == {"no_other_route": 1}
+        assert answer[-1] == {"no_other_route": 1}
 
 
-@known_race("bug 893")
 def test_a_cut_link(network: Network) -> None:
     border = Border(network)
     with dropping(border.backup.host, ""):
@@ -38,7 +35,6 @@ def test_a_cut_link(network: Network) -> None:
         border.assert_drain_lists_the_prefix()
 
 
-@known_race("bug 893")
 def test_a_crashed_neighbor(network: Network) -> None:
     border = Border(network, backup_restarts=True)
     border.backup.disconnect()

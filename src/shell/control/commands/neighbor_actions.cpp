@@ -157,7 +157,7 @@ class Drain {
       bool has_another = false;
       choice.for_each_offer([&](Route other) {
         has_another |= other.neighbor_slot() != neighbor_->slot() && other.is_accepted() &&
-                       other.source().is_eligible() && !other.is_made_up() &&
+                       other.source().is_usable() && !other.is_made_up() &&
                        !other.assessment().is_from_feed &&
                        (route->is_served() || !other.is_served());
       });
