@@ -1,6 +1,6 @@
 # A reading of the checks' changes after 350067ea
 
-A model that wrote none of these changes read them, up to and including b2c08907. It ran about a third of the new system tests, without the sanitizers, and none failed.
+A model that wrote none of these changes read them, up to and including 202748ad. It ran about a third of the new system tests up to b2c08907, without the sanitizers, and none failed.
 It planted no bug, so the verdicts rest on reading. No existing test's limit, timing or seed changed, and neither did the CI scripts or the Makefile.
 
 ## Existing checks
@@ -18,7 +18,10 @@ It planted no bug, so the verdicts rest on reading. No existing test's limit, ti
 | b0acf6d2 | The test of a quick restart beside BFD gains a marked case for FRR | As strict. BIRD's cases and their marks are the same |
 | 6ce43658 | `test_wait_overlooks_a_range.py` gains cases, and starts the daemon through a link | Stricter. The old cases keep their assertions |
 | 60486472 | Four more seeds of the simulator are marked | As strict, since no test ran them before. They fail at 350067ea too, and were not traced |
-| the others | New tests are marked for bugs 892, 893, 911, 921, 924 and 926 | No test that had to pass gained a mark |
+| 54f8e9aa | The tests of equal metrics poll the kernel, and bug 921's mark is no longer strict | Slightly looser than their first form, since a fix would now go unnoticed. The controls still require an exact state, so no lasting loop can hide. The commit also let reflectors share for a while, which e602405e took back |
+| fb980ec4 | The tests of moved MRT files return to the real disk | As strict as at 350067ea. A tmpfs takes their extended attributes only since Linux 6.6 |
+| 8736ca2c | The marks of bug 893 are removed | Stricter. The assertions are the same |
+| the others | New tests are marked for bugs 884, 892, 903, 904, 911, 921, 924, 926 and 927 | No test that had to pass gained a mark |
 
 ## New tests that ask less than they seem to
 
@@ -28,6 +31,7 @@ No assertion was found that cannot fail. These could pass in spite of a fault.
 | --- | --- |
 | `test_before_the_new_program_starts` | It accepts any answer to the upgrade, even a rollback. If the exec comes a second late, an ordinary KEEPALIVE satisfies it |
 | `test_routing_goes_on_and_the_plan_gives_up` | It tries the routing only after the plan has given up, so a freeze that ends then would pass |
+| `test_a_path_that_has_no_folder_is_refused` | It requires an answer and a living daemon, but not that the answer is an error |
 | `test_both_swaps_fit` | It counts resets, but does not check the neighbor's routes after the last swap |
 | `test_the_reload_is_refused_or_survived` | It does not require that any reload was refused, so it may never come near the limit |
 | `test_drain_after_a_graceful_restart_sends_no_tag` | It does not assert that announcements are deferred when the drain begins |
@@ -36,9 +40,8 @@ No assertion was found that cannot fail. These could pass in spite of a fault.
 
 | test | risk |
 | --- | --- |
-| `test_equal_metrics_make_multipath_loop.py` | It reads `explain` once, before the router has settled, and its mark is strict. A link that is in doubt at that moment would fail it. Seven runs showed none |
 | `test_move_to_the_multihop_port.py`, `test_neighbors_bfd_port_ends_the_session.py` | A stall of the host for 0.9 s ends BFD. One of the removed marks was for that, and nothing has mended it. Other unmarked tests with `bfd = true` share the risk |
-| `test_moved_mrt_file_is_overwritten.py` | A tmpfs takes a user's extended attributes only since Linux 6.6. By reading, this file now fails on Debian 12's own 6.1 |
+| `test_upgrade_during_a_doubt.py` | It assumes that the doubt lasts until the upgrade. A keepalive that is under way as the test silences the speaker could end it, but the window is very narrow |
 
 The unmarked swap that is undone after 0.3 s also passed with eight gaps from 0.45 to 2 s, once each. So a late reload is unlikely to fail it.
 
