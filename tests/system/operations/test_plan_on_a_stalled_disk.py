@@ -35,4 +35,5 @@ def test_a_path_that_has_no_folder_is_refused(network: Network) -> None:
     kestrel.start()
     client = RawClient.asking(kestrel, "plan", "")
     assert not list(client.output()) and client.ending is not None
+    assert client.ending[0] == b"E"
     assert kestrel.answers()

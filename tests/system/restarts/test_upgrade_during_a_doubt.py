@@ -1,5 +1,6 @@
 """A doubt about a neighbor's life is handed over in the records that earlier programs know."""
 
+import time
 from collections.abc import Iterator
 
 from harness.firewall import dropping
@@ -26,6 +27,7 @@ def test_a_doubt_keeps_its_records_and_adds_only_optional_ones(network: Network)
     peer = Speaker(network, 64501).attach(kestrel, "peer")
     start_with(kestrel, peer)
     peer.session.ended.set()  # it sends no more keepalives, which would end the doubt
+    time.sleep(0.6)  # for one that is under way
     copy = kestrel.host.folder / "state"
     kestrel.install_after(rehearsal=f"cat /dev/stdin > {copy}")
     with dropping(kestrel.host, f"ip saddr {peer.address}"):
