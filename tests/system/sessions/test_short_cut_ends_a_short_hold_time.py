@@ -42,6 +42,6 @@ def test_a_third_of_the_hold_time(network: Network) -> None:
         return []
 
     with ThreadPoolExecutor(NEIGHBORS) as pool:
-        errors = sum(pool.map(errors_after_cuts, birds), [])
+        errors: list[str] = sum(pool.map(errors_after_cuts, birds), [])
     with symptom():
         assert errors == []
