@@ -61,3 +61,9 @@ The plan then ran in that moment, and rightly said that nothing would change. Fo
 
 `test_with_full_tables_a_drain_loses_no_packet_and_a_cut_is_repaired[4]` failed a run of CI on 5baa70d5, with packets circling for 0.15 s. The logs show the drain beginning 0.3 s before the session between the first two borders came up.
 The set-up waited only for `settled`, which a border without that session can be. It now waits for the sessions too. That order was not forced, and no reader has seen this change.
+
+## A silence of BFD after a reload
+
+`test_writing_out_the_standard_port_keeps_bfd_up_beside_our_own` failed a run of CI on a874a50b. One packet arrived 85 ms after the second reload, and then none for 0.9 s, while both daemons answered commands.
+It passed over 500 runs under load on that code, and as many on 350067ea. Two models read the path of that reload, and found nothing that stops the sending. The machine is virtual and loses time to its host, which would explain it, but nothing recorded a stall then.
+So the cause is not known. The test is unchanged and unmarked.

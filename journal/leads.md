@@ -20,6 +20,7 @@ Models that tested the daemon or read a fix left these. None has been reproduced
 
 ## Repair
 
+- Of two ADD-PATH routes from one neighbor with one next hop, the best differed from a cold start's in two random rounds. They seem to tie on every step, so their order of arrival may decide (seen, and not traced).
 - In a graceful restart's deferral, losing a neighbor left holes of about 0.15 s in the kernel (seen once).
 - After `drain --keep`, iBGP neighbors had gaps of up to 1.1 s, and a `send_backup` neighbor gaps of 20 ms and once 0.7 s (seen, and not traced).
 - `colleagues_exit` reads only the head of a path in a catalog with tails, so such a colleague's route is probably not hurried after a cut.

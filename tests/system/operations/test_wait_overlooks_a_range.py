@@ -3,6 +3,7 @@
 import pytest
 
 from harness.kestrel import Kestrel, Record
+from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.upgrades import Upgradable
 from harness.waiting import wait_equal
@@ -94,7 +95,8 @@ def test_the_wait_ends_when_the_caller_is_disabled(network: Network) -> None:
     kestrel.ctl("wait", "established")
 
 
-def test_a_retired_range_keeps_no_other_awaited(network: Network) -> None:
+def with_two_ranges(network: Network) -> tuple[Kestrel, Kestrel]:
+    """Each has a session. Returns the second one's caller too."""
     kestrel = Kestrel(network)
     leaver, customer = (Kestrel(network, 64501) for _ in range(2))
     for each in leaver, customer:
@@ -104,8 +106,26 @@ def test_a_retired_range_keeps_no_other_awaited(network: Network) -> None:
     for each in kestrel, leaver, customer:
         each.start()
     wait_equal(lambda: kestrel.summary()["established"], 2)
+    return kestrel, customer
+
+
+def test_a_retired_range_keeps_no_other_awaited(network: Network) -> None:
+    kestrel, customer = with_two_ranges(network)
     kestrel.neighbors = [kestrel.neighbors[1] | {"password": "typo"}]
     kestrel.reload()
     assert_range_is_awaited(kestrel)
     kestrel.ctl("disable", customer.address)
     kestrel.ctl("wait", "established")
+
+
+@known_race("bug 902")
+def test_nor_does_one_that_a_later_reload_retires(network: Network) -> None:
+    kestrel, customer = with_two_ranges(network)
+    kestrel.neighbors = [entry | {"password": "typo"} for entry in kestrel.neighbors]
+    kestrel.reload()
+    del kestrel.neighbors[0]
+    kestrel.reload()
+    kestrel.ctl("disable", customer.address)
+    wait = kestrel.attempt("wait", "established", "--timeout", "3")
+    with symptom():
+        assert wait.returncode == 0, wait.stderr
