@@ -13,6 +13,10 @@ endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 
+# Reading the headers is most of a file's cost, so files are compiled in batches (journal/builds.md).
+option(CMAKE_UNITY_BUILD "Compile several files as one" ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 16 CACHE STRING "The most files in a batch")
+
 option(KESTREL_TESTS "Build the tests and benchmarks" ON)
 option(KESTREL_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 if(KESTREL_SANITIZE)

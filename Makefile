@@ -109,16 +109,16 @@ fuzz: fuzzers
 
 lint:
 	@$(NEED) build test lint
-	@$(CONFIGURE) -DKESTREL_TESTS=ON
+	@cmake -B $(BUILD)-lint -G Ninja --log-level=WARNING -DKESTREL_TESTS=ON -DCMAKE_UNITY_BUILD=OFF
 	@clang-format-19 --dry-run --Werror $(call sources,'*.cpp' '*.hpp')
 	@$(PYTHON) -m flake8 $(call sources,'*.py')
 	@$(PYTHON) -m mypy $(call sources,'*.py')
 	shellcheck --shell=bash .ci/run $(NEED) packaging/man/render $(call sources,'*.sh' '*.bash' packaging/debian)
-	@printf '%s\n' $(call sources,'*.cpp') | $(TIDY) -p $(BUILD)
+	@printf '%s\n' $(call sources,'*.cpp') | $(TIDY) -p $(BUILD)-lint
 
 format:
 	@$(NEED) lint
 	@clang-format-19 -i $(call sources,'*.cpp' '*.hpp')
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-sanitized $(BUILD)-threads $(BUILD)-fuzz
+	rm -rf $(BUILD) $(BUILD)-sanitized $(BUILD)-threads $(BUILD)-fuzz $(BUILD)-lint

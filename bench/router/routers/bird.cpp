@@ -62,7 +62,7 @@ std::string channel_rules(const Setup& setup, const Peer& peer) {
                      router_asn, peer.tag);
 }
 
-void write_neighbor(fmt::ostream& out, const Setup& setup, const Peer& peer) {
+void write_bird_neighbor(fmt::ostream& out, const Setup& setup, const Peer& peer) {
   out.print("protocol bgp {{\n  local {} as {}; neighbor {} as {};\n",
             router_host.text(setup.transport()), router_asn, peer.host.text(setup.transport()),
             peer.asn);
@@ -95,7 +95,7 @@ class Bird : public Router {
       for (const Key key : setup.originated) out.print("route {} blackhole;\n", to_string(key));
       out.print("}}\n");
     }
-    for (const Peer& peer : setup.peers) write_neighbor(out, setup, peer);
+    for (const Peer& peer : setup.peers) write_bird_neighbor(out, setup, peer);
   }
 
   [[nodiscard]] Command start(const Setup& /*setup*/) const override {

@@ -8,21 +8,21 @@
 namespace kestrel::bench {
 namespace {
 
-void write_list(fmt::ostream& out, const std::string& name, const std::vector<Key>& keys) {
+void write_frr_list(fmt::ostream& out, const std::string& name, const std::vector<Key>& keys) {
   std::size_t sequence = 0;
   for (const Key key : keys) {
     out.print("ip prefix-list {} seq {} permit {}\n", name, ++sequence, to_string(key));
   }
 }
 
-void write_filter(fmt::ostream& out, const Setup& setup) {
+void write_frr_filter(fmt::ostream& out, const Setup& setup) {
   // FRR 8 knows only the first spelling and FRR 10 only the second. Each skips the other.
   out.print("rpki\n rpki cache {0} {1} preference 1\n rpki cache tcp {0} {1} preference 1\nexit\n",
             cache_host.text(Family::ipv4), rtr_port);
   out.print("ip prefix-list bogons permit 0.0.0.0/0 ge {}\n", longest_baseline_prefix + 1);
   for (const char* bogon : bogon_prefixes)
     out.print("ip prefix-list bogons permit {} le 32\n", bogon);
-  write_list(out, "allowed", setup.allowed);
+  write_frr_list(out, "allowed", setup.allowed);
   out.print(
       R"(bgp as-path access-list bogons permit _(0|23456|6449[6-9]|64[5-9][0-9][0-9]|6[5-9][0-9][0-9][0-9])_
 route-map inbound deny 1
@@ -72,7 +72,7 @@ route-map to{1} permit {3}
       asn);
 }
 
-void write_client_filters(fmt::ostream& out, const Setup& setup) {
+void write_frr_client_filters(fmt::ostream& out, const Setup& setup) {
   out.print(R"(bgp route-map delay-timer 1
 bgp community-list standard nobody permit 0:{0}
 bgp large-community-list standard nobody permit {0}:0:0
@@ -81,7 +81,7 @@ bgp large-community-list expanded control permit ^{0}:
 )",
             router_asn);
   for (std::size_t index = 0; index < setup.peers.size(); ++index) {
-    write_list(out, fmt::format("list{}", setup.peers[index].asn), setup.client_lists[index]);
+    write_frr_list(out, fmt::format("list{}", setup.peers[index].asn), setup.client_lists[index]);
     // A changed list is applied to the stored offers only if a route map uses it.
     out.print("route-map from{0} permit 1\n match ip address prefix-list list{0}\n",
               setup.peers[index].asn);
@@ -141,8 +141,8 @@ class Frr : public Router {
       out.print("route-map tag{0} permit 1\n set community {1}:{0} additive\n", peer.tag,
                 router_asn);
     }
-    if (setup.filtered()) write_filter(out, setup);
-    if (setup.filters_clients()) write_client_filters(out, setup);
+    if (setup.filtered()) write_frr_filter(out, setup);
+    if (setup.filters_clients()) write_frr_client_filters(out, setup);
     out.print(R"(XFRR_end_configuration
 router bgp {}
  bgp router-id {}

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double events_a_second = 900;
+constexpr double changes_a_second = 900;
 constexpr std::array kind_names{"path change", "final withdrawal", "fall-back"};
 enum class Kind : std::uint8_t { path_change, final_withdrawal, fall_back };
 
@@ -67,7 +67,7 @@ void record(Trial& trial, Script& script, const std::string& when,
 // Resends again and again, until they add up to long enough for a percentile.
 std::vector<Window> play_during_resends(Trial& trial, Script& script) {
   const std::jthread player{
-      [&](const std::stop_token& stop) { script.play(events_a_second, 1, stop); }};
+      [&](const std::stop_token& stop) { script.play(changes_a_second, 1, stop); }};
   std::vector<Window> windows;
   Clock::duration total{};
   for (const Time give_up = Clock::now() + 20s; total < 2s && Clock::now() < give_up;) {
@@ -92,7 +92,7 @@ void run_delays(const Context& context, Setup setup) {
 
   const std::size_t idle_events = watched.size() / 8;
   Script idle = write_script(trial, std::span{watched}.first(idle_events));
-  idle.play(events_a_second);
+  idle.play(changes_a_second);
   record(trial, idle, " when idle", std::array{Window{Time::min(), Time::max()}});
 
   Script busy = write_script(trial, std::span{watched}.subspan(idle_events));

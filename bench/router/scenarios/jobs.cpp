@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr double events_a_second = 500;
+constexpr double jobs_a_second = 500;
 constexpr std::size_t events_in_a_job = 2000;
 
 class Jobs {
@@ -25,7 +25,7 @@ class Jobs {
     });
     Script script = write_script();
     {
-      const std::jthread player{[&] { script.play(events_a_second); }};
+      const std::jthread player{[&] { script.play(jobs_a_second); }};
       std::this_thread::sleep_for(100ms);
       job();
     }

@@ -7,22 +7,23 @@ namespace kestrel {
 namespace {
 
 // Enough for the waits for memory to overlap, and few enough to stay in the cache.
-constexpr std::size_t batch_size = 128;
+constexpr std::size_t edits_in_a_batch = 128;
 
 }  // namespace
 
 std::size_t EditPlanner::plan(std::span<const Edit> edits) {
   // Edits with one offer for one catalog, in the order of its blocks.
-  boost::container::static_vector<std::pair<Catalog*, std::span<const Edit>>, batch_size> runs;
+  boost::container::static_vector<std::pair<Catalog*, std::span<const Edit>>, edits_in_a_batch>
+      runs;
   std::size_t end = 0;
-  while (end < std::min(batch_size, edits.size())) {
+  while (end < std::min(edits_in_a_batch, edits.size())) {
     const std::size_t first = end++;
     PageRole role = table_.catalogs.role(edits[first].page);
     Catalog* catalog = role.catalog == no_catalog ? nullptr : &table_.catalogs[role.catalog];
     for (; end < edits.size(); ++end) {
       const PageRole last = std::exchange(role, table_.catalogs.role(edits[end].page));
       const bool goes_on = catalog == nullptr
-                               ? end < batch_size
+                               ? end < edits_in_a_batch
                                : role.block > last.block && edits[end].offer == edits[first].offer;
       if (role.catalog != last.catalog || !goes_on) break;
     }

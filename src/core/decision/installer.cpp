@@ -9,7 +9,7 @@ namespace kestrel {
 namespace {
 
 // Enough for the waits for memory to overlap, and few enough to stay in the cache.
-constexpr std::size_t batch_size = 128;
+constexpr std::size_t rows_in_a_batch = 128;
 constexpr std::size_t twins_ahead = 12;
 constexpr std::size_t most_lone_rows = 16;
 
@@ -210,7 +210,7 @@ void Installer::end_sweep() {
 }
 
 std::span<Decision> Installer::propose() {
-  undecided_.take(batch_size, rows_);
+  undecided_.take(rows_in_a_batch, rows_);
   for (const RowId row : rows_) table_.rows.prefetch(row);
   for (const RowId row : rows_) table_.rows[row].prefetch_offers();
   for (const RowId row : rows_) {

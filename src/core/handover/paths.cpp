@@ -9,7 +9,7 @@
 namespace kestrel::handover {
 namespace {
 
-constexpr std::size_t bytes_in_a_record = 256 << 10;
+constexpr std::size_t bytes_in_a_record_of_paths = 256 << 10;
 
 struct PathList {
   NeighborNumber neighbor = 0;
@@ -45,7 +45,8 @@ void save_lists(const Table& table, Saver& state, std::string_view name, Slot sl
     Buffer digests;
     for (PageId page = 0; page < table.page_count(); ++page) {
       if (table.prefixes.family(page) == family) add_page(page, paths, digests);
-      if (paths.size() < (page + 1 == table.page_count() ? 1 : bytes_in_a_record)) continue;
+      if (paths.size() < (page + 1 == table.page_count() ? 1 : bytes_in_a_record_of_paths))
+        continue;
       state(name, PathList{slot, afi_of(family), paths.bytes(), digests.bytes()});
       paths.clear();
       digests.clear();

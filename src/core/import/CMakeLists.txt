@@ -1,1 +1,1 @@
-kestrel_library(import kestrel_decision)
+kestrel_library(import kestrel_decision kestrel_policy)

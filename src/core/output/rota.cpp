@@ -8,7 +8,7 @@ namespace {
 // Further ones share their turns. A slow reader has no more rounds within a deadline anyway.
 constexpr std::size_t most_sources = 16;
 // A row may need an UPDATE of its own.
-constexpr std::size_t bytes_for_a_row = 48;
+constexpr std::size_t bytes_to_send_a_row = 48;
 constexpr std::size_t bytes_for_a_prefix = 4;
 
 }  // namespace
@@ -71,7 +71,7 @@ void Rota::mark(Slot source, RowId row, SlotMask recipients, unsigned prefixes) 
     keep_open(open_bytes_);
   }
   entry.batches.back().lane->mark(row, recipients);
-  entry.batches.back().size += bytes_for_a_row + bytes_for_a_prefix * prefixes;
+  entry.batches.back().size += bytes_to_send_a_row + bytes_for_a_prefix * prefixes;
   ++entry.batches.back().rows;
 }
 

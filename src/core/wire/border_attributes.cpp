@@ -15,7 +15,7 @@ constexpr std::array confined_attributes{
     AttributeType{41},  // BIER, RFC 9793
 };
 
-constexpr std::size_t community_size = 8;
+constexpr std::size_t extended_community_size = 8;
 constexpr std::uint16_t non_transitive_bit = 0x4000;  // RFC 4360 §6
 constexpr std::uint16_t validation_state = 0x4300;    // RFC 8097 §2
 constexpr std::uint16_t encapsulation = 0x030c;       // RFC 9012 §11
@@ -33,7 +33,7 @@ struct Unwanted {
   [[nodiscard]] bool is_in(const RawAttribute& attribute) const {
     if (attribute.type != AttributeType::extended_communities) return has(attribute.type);
     for (Reader reader{attribute.value}; !reader.empty();) {
-      if (has(reader.take(community_size))) return true;
+      if (has(reader.take(extended_community_size))) return true;
     }
     return false;
   }
@@ -42,7 +42,7 @@ struct Unwanted {
 void encode_wanted_communities(const RawAttribute& attribute, Unwanted unwanted, Buffer& out) {
   Buffer kept;
   for (Reader reader{attribute.value}; !reader.empty();) {
-    if (const Bytes community = reader.take(community_size); !unwanted.has(community)) {
+    if (const Bytes community = reader.take(extended_community_size); !unwanted.has(community)) {
       kept.append(community);
     }
   }

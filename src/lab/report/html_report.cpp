@@ -9,7 +9,7 @@
 namespace kestrel::lab {
 namespace {
 
-constexpr std::string_view style = R"(
+constexpr std::string_view style_sheet = R"(
 body { font: 15px/1.45 sans-serif; color: #222; background: #fff; max-width: 920px; margin: 2em auto; padding: 0 1em; }
 h1 { font-size: 1.5em; margin-bottom: 0; overflow-wrap: anywhere; }
 h2 { font-size: 1.15em; margin-top: 1.8em; }
@@ -158,7 +158,7 @@ when the last lost session was dropped.</p>
 {7}{8}
 </body></html>
 )",
-      escape_markup(record.scenario), style,
+      escape_markup(record.scenario), style_sheet,
       record.passed() ? "<span class='good'>passed</span>" : "<span class='bad'>failed</span>",
       escape_markup(describe_exchange(record)), promises(record),
       table(episode_table(record), true) + table(last_router_table(record), true),

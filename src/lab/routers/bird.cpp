@@ -47,7 +47,7 @@ class AnswerReader {
   std::string pending_;
 };
 
-Query query(std::string commands, LineReader read) {
+Query bird_query(std::string commands, LineReader read) {
   const auto count = static_cast<std::size_t>(std::ranges::count(commands, '\n'));
   return {std::move(commands), AnswerReader{count, std::move(read)}};
 }
@@ -141,20 +141,21 @@ class Bird : public Make {
 
   // BIRD loses a SIGHUP that comes while it is reloading.
   [[nodiscard]] std::optional<Query> reload_query() const override {
-    return query("configure\n", [](std::string_view) {});
+    return bird_query("configure\n", [](std::string_view) {});
   }
 
   [[nodiscard]] Query status_query(Status& status) const override {
     status = {.tracked_changes = 0};
-    return query("show protocols\nshow protocols all \"count_*\"\n",
-                 [&status, churn = false](std::string_view line) mutable {
-                   if (line.starts_with('n') && line.contains("Established")) ++status.established;
-                   if (line.starts_with("count_")) churn = line.starts_with("count_churn");
-                   const auto changes = number_after(line, "Export updates:") +
-                                        number_after(line, "Export withdraws:");
-                   status.changes += churn ? 0 : changes;
-                   *status.tracked_changes += churn ? -changes : changes;
-                 });
+    return bird_query("show protocols\nshow protocols all \"count_*\"\n",
+                      [&status, churn = false](std::string_view line) mutable {
+                        if (line.starts_with('n') && line.contains("Established"))
+                          ++status.established;
+                        if (line.starts_with("count_")) churn = line.starts_with("count_churn");
+                        const auto changes = number_after(line, "Export updates:") +
+                                             number_after(line, "Export withdraws:");
+                        status.changes += churn ? 0 : changes;
+                        *status.tracked_changes += churn ? -changes : changes;
+                      });
   }
 
   // BIRD keeps no count of a session's starts, but its log has them, with exact times.
@@ -184,8 +185,8 @@ class Bird : public Make {
     std::string lines;
     try {
       Call{setup_.file(router, ".sock"),
-           query("show route table master4 table master6 primary all\n",
-                 [&](std::string_view line) { lines.append(line).push_back('\n'); })}
+           bird_query("show route table master4 table master6 primary all\n",
+                      [&](std::string_view line) { lines.append(line).push_back('\n'); })}
           .finish();
     } catch (const Reconfigured&) {
       if (tries_left == 1) throw;

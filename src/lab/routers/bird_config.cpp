@@ -7,7 +7,7 @@
 namespace kestrel::lab {
 namespace {
 
-constexpr std::string_view rules = R"(
+constexpr std::string_view bird_rules = R"(
 # Next hops resolve in these empty tables, so that all are equally far away.
 ipv4 table igp4;
 ipv6 table igp6;
@@ -66,7 +66,7 @@ std::string pair(Community community) {
   return fmt::format("({})", fmt::join(split(community_text(community), ":"), ","));
 }
 
-std::string policies(const Router& router) {
+std::string bird_policies(const Router& router) {
   std::string text = "function policy_in() {\n";
   for (const Rule& rule : router.rejections) {
     text += fmt::format("  if {} ~ bgp_community then return false;\n", pair(rule.community));
@@ -149,9 +149,9 @@ std::string bird_config(const Setup& setup, RouterIndex router, const std::strin
       "timeformat log \"%s.%6f\";\nlog \"{}\" all;\nrouter id {};\ndefine OWN = {};\n{}\n"
       "include \"{}\";\n",
       setup.file(router, ".events").string(), to_string(router_id(router)),
-      std::to_underlying(setup.scenario.routers[router].asn), rules, originations);
+      std::to_underlying(setup.scenario.routers[router].asn), bird_rules, originations);
   for (const Family family : all_families) text += counters(setup, family);
-  text += policies(setup.scenario.routers[router]);
+  text += bird_policies(setup.scenario.routers[router]);
   if (setup.bfd) {
     text +=
         "protocol bfd { strict bind yes; accept ipv4 multihop; multihop { interval 300 ms; "

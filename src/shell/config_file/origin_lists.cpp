@@ -11,7 +11,7 @@
 namespace kestrel::config {
 namespace {
 
-constexpr std::size_t largest_json_file = std::size_t{16} << 20U;
+constexpr std::size_t largest_json_of_origins = std::size_t{16} << 20U;
 
 void read_file(const std::filesystem::path& path, std::vector<NumberRange>& ranges) {
   const auto add = [&](NumberRange range) {
@@ -24,7 +24,7 @@ void read_file(const std::filesystem::path& path, std::vector<NumberRange>& rang
     file.for_each_line([&](std::string_view line) { add(parse_asn_range(bare_entry(line))); });
     return;
   }
-  const std::string text = file.read_all(largest_json_file);
+  const std::string text = file.read_all(largest_json_of_origins);
   try {
     parse_bgpq4_asns(text, [&](std::uint32_t asn) { add({asn, asn}); });
   } catch (const Error& error) {

@@ -1,4 +1,5 @@
 kestrel_library(daemon kestrel_upgrade kestrel_router kestrel_bfd kestrel_netlink kestrel_config_file kestrel_control kestrel_rpki kestrel_io)
+set_source_files_properties(static_fmt.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 add_executable(kestreld main.cpp)
 target_compile_definitions(kestreld PRIVATE KESTREL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(kestreld kestrel_daemon)

@@ -19,7 +19,7 @@ namespace {
 constexpr Duration gathering_time = Milliseconds{50};  // sessions come up in crowds
 // Each time, all BFD sessions are set up again. So the total does not grow with their square.
 constexpr Duration gathering_time_for_each = std::chrono::microseconds{250};
-constexpr Duration retry_interval = Seconds{2};  // for descriptors that were lacking
+constexpr Duration wait_for_descriptors = Seconds{2};  // for descriptors that were lacking
 // FRR makes its BFD session anew as BGP comes up, and ends BGP if the old one was up. Other routers
 // may wait for BFD, so this is only two redials.
 constexpr Seconds head_start_of_bgp{4};
@@ -146,11 +146,12 @@ BfdLink::Refusals BfdLink::run(const std::vector<bfd::Peer>& peers) {
   } catch (const std::system_error& error) {  // out of descriptors or threads
     Refusals refusals;
     for (const bfd::Peer& peer : peers) refusals[peer.name] = error.what();
-    configure_timer_.set(Clock::now() + retry_interval);
+    configure_timer_.set(Clock::now() + wait_for_descriptors);
     return refusals;
   }
   service_->configure(peers);
-  if (service_->sockets().lacks_resources()) configure_timer_.set(Clock::now() + retry_interval);
+  if (service_->sockets().lacks_resources())
+    configure_timer_.set(Clock::now() + wait_for_descriptors);
   const bool is_any_optional = std::ranges::any_of(peers, &bfd::Peer::is_optional);
   patrol_timer_.set(is_any_optional ? starvation_.next_sample() : never);
   return service_->sockets().refusals();

@@ -6,7 +6,7 @@
 namespace kestrel {
 namespace {
 
-constexpr Duration time_to_answer = Seconds{1};
+constexpr Duration time_to_close = Seconds{1};
 constexpr Duration check_interval = Milliseconds{250};
 constexpr std::size_t bytes_discarded_at_once = 64 << 10;
 
@@ -15,7 +15,7 @@ constexpr std::size_t bytes_discarded_at_once = 64 << 10;
 void ClosingSockets::add(FileDescriptor descriptor, Buffer last_bytes, Duration patience,
                          std::size_t most) {
   const Instant now = Clock::now();
-  if (sockets_.empty()) timer_.set(now + time_to_answer);
+  if (sockets_.empty()) timer_.set(now + time_to_close);
   const auto socket =
       sockets_.emplace(sockets_.end(), std::move(descriptor), std::move(last_bytes), now, patience);
   socket->watch.emplace(loop_, socket->descriptor.get(), EPOLLIN,
@@ -47,8 +47,8 @@ void ClosingSockets::give_up_some() {
   for (auto socket = sockets_.begin(); socket != sockets_.end();) {
     const Duration age = now - socket->since;
     const bool is_worth_waiting =
-        age < time_to_answer ||
-        (age < socket->patience && is_answering(socket->descriptor.get(), time_to_answer));
+        age < time_to_close ||
+        (age < socket->patience && is_answering(socket->descriptor.get(), time_to_close));
     socket = is_worth_waiting ? std::next(socket) : reset(socket);
   }
   if (!sockets_.empty()) timer_.set(now + check_interval);

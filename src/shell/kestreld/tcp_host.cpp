@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <net/if.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include "shell/io/log.hpp"
 #include "shell/io/main_thread.hpp"

@@ -9,7 +9,7 @@
 namespace kestrel::glass {
 namespace {
 
-constexpr Api api = Api::birds_eye;
+constexpr Api birds_eye_api = Api::birds_eye;
 
 [[noreturn]] void refuse_page() {
   throw HttpError{HttpStatus::not_found, "There is no such page. Try /api/status."};
@@ -37,11 +37,11 @@ class Reply {
   void answer(Target& target) {
     const auto word = std::bind_front(&Target::argument, &target);
     if (target.matches("status")) {
-      send("status", status_of(*sessions_, api));
+      send("status", status_of(*sessions_, birds_eye_api));
     } else if (target.matches("protocols/bgp")) {
-      send("protocols", protocols_of(*sessions_, api));
+      send("protocols", protocols_of(*sessions_, birds_eye_api));
     } else if (target.matches("protocol/*")) {
-      send("protocol", protocol_of(*sessions_, session_meant_by(word(0)), api));
+      send("protocol", protocol_of(*sessions_, session_meant_by(word(0)), birds_eye_api));
     } else if (target.matches("symbols")) {
       send("symbols", {{"protocol", neighbor_names()}, {"routing table", table_names}});
     } else if (target.matches("symbols/protocols")) {
@@ -167,7 +167,7 @@ class Reply {
 
   void send_routes(const std::function<void(const Write& add)>& produce_lines) {
     write_(opening("routes") + '[');
-    RouteWriter routes{*sessions_, api, write_};
+    RouteWriter routes{*sessions_, birds_eye_api, write_};
     produce_lines([&](std::string_view line) { routes.add(line); });
     write_("]}");
   }

@@ -8,7 +8,7 @@
 namespace kestrel::glass {
 namespace {
 
-constexpr Api api = Api::birdwatcher;
+constexpr Api birdwatcher_api = Api::birdwatcher;
 constexpr Seconds time_to_live{10};  // in Alice-LG's cache
 
 std::string opening(std::string_view key) {
@@ -38,14 +38,14 @@ void answer_as_birdwatcher(DaemonView& daemon, std::string_view path, const Writ
   Target target{path, /*is_plus_a_space=*/false};
   const auto sessions = daemon.sessions();
   if (target.matches("status")) {
-    write(opening("status") + status_of(*sessions, api).dump() + '}');
+    write(opening("status") + status_of(*sessions, birdwatcher_api).dump() + '}');
   } else if (target.matches("protocols") || target.matches("protocols/bgp") ||
              target.matches("protocols/short")) {
-    write(opening("protocols") + protocols_of(*sessions, api).dump() + '}');
+    write(opening("protocols") + protocols_of(*sessions, birdwatcher_api).dump() + '}');
   } else {
     const Words listing = listing_for(target, *sessions);
     write(opening("routes") + '[');
-    RouteWriter routes{*sessions, api, write};
+    RouteWriter routes{*sessions, birdwatcher_api, write};
     daemon.for_each_line(listing, [&](std::string_view line) { routes.add(line); });
     write("]}");
   }

@@ -1,9 +1,9 @@
 #include "shell/netlink/watcher.hpp"
 
 #include <linux/ethtool.h>
+#include <linux/if.h>
 #include <linux/rtnetlink.h>
 #include <linux/sockios.h>
-#include <net/if.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 

@@ -6,7 +6,7 @@ namespace history {
 namespace {
 
 constexpr std::uint64_t not_to = 0;
-constexpr std::uint64_t to = 1;
+constexpr std::uint64_t only_to = 1;
 constexpr std::uint64_t prepend_once = 101;
 constexpr std::uint64_t prepend_thrice = 103;
 constexpr std::uint64_t everyone = 0;
@@ -21,11 +21,11 @@ struct Order {
 std::optional<Order> order_in(const Community& community, Asn server) {
   const auto [first, second, third] = community;
   if (third != classic_marker) {
-    const bool is_known = second <= to || (second >= prepend_once && second <= prepend_thrice);
+    const bool is_known = second <= only_to || (second >= prepend_once && second <= prepend_thrice);
     return first == server && is_known ? std::optional{Order{second, third}} : std::nullopt;
   }
   if (first == 0) return Order{not_to, second == server ? everyone : second};
-  return first == server ? std::optional{Order{to, second}} : std::nullopt;
+  return first == server ? std::optional{Order{only_to, second}} : std::nullopt;
 }
 
 std::size_t prepends_for(std::uint64_t peer, const std::vector<Order>& orders) {
@@ -49,7 +49,7 @@ ServedRoute serve(const Link& client, Path path, std::vector<Community> communit
   const auto says = [&](Order order) { return std::ranges::count(orders, order) > 0; };
   const Asn peer = client.neighbor_asn;
   const bool is_steered_away =
-      says({not_to, peer}) || (!says({to, peer}) && says({not_to, everyone}));
+      says({not_to, peer}) || (!says({only_to, peer}) && says({not_to, everyone}));
   const bool is_rejected =
       client.is_filtered && carries(communities, parse_community(filtered_community));
   const std::size_t named = prepends_for(peer, orders);

@@ -11,7 +11,7 @@ namespace history {
 namespace {
 
 // Next hops resolve in empty tables, so that all are equally far away.
-constexpr const char* rules = R"(
+constexpr const char* bird_rules = R"(
 log stderr all;
 ipv4 table igp4;
 ipv6 table igp6;
@@ -63,7 +63,7 @@ std::string bird_configuration_of(const Scenario& scenario, const Settings& sett
   const Router& self = scenario.routers[router];
   std::string text =
       fmt::format("# {}\nrouter id {};{}include \"{}\";\n", self.name,
-                  dotted(bgp_identifier(router)), rules, originations_file(self.asn));
+                  dotted(bgp_identifier(router)), bird_rules, originations_file(self.asn));
   for (const Link& link : self.links) text += session_of(link, settings);
   return text;
 }

@@ -7,7 +7,7 @@
 namespace history {
 namespace {
 
-constexpr const char* rules = R"(log stdout
+constexpr const char* frr_rules = R"(log stdout
 route-map own permit 1
  set local-preference 400
 route-map customer permit 1
@@ -40,7 +40,7 @@ std::string export_rules_of(const Link& link, const Settings& settings) {
          " match local-preference 400\n";
 }
 
-std::string session_of(const Link& link, const Settings& settings) {
+std::string frr_session_of(const Link& link, const Settings& settings) {
   const std::string neighbor = "neighbor " + dotted(address_of(link.session, other(link.side)));
   std::string text = fmt::format(
       " {0} remote-as {1}\n {0} port {2}\n {0} update-source {3}\n {0} timers {4} {5}\n"
@@ -68,13 +68,13 @@ std::string session_of(const Link& link, const Settings& settings) {
 std::string frr_configuration_of(const Scenario& scenario, const Settings& settings,
                                  RouterId router) {
   const Router& self = scenario.routers[router];
-  std::string text = fmt::format("! {}\n{}", self.name, rules);
+  std::string text = fmt::format("! {}\n{}", self.name, frr_rules);
   for (const Link& link : self.links) text += export_rules_of(link, settings);
   text += fmt::format(
       "router bgp {}\n bgp router-id {}\n bgp log-neighbor-changes\n no bgp network import-check\n"
       " bgp graceful-restart-disable\n",
       self.asn, dotted(bgp_identifier(router)));
-  for (const Link& link : self.links) text += session_of(link, settings);
+  for (const Link& link : self.links) text += frr_session_of(link, settings);
   for (const int version : {4, 6}) {
     text += fmt::format(" address-family ipv{} unicast\n", version);
     for (const Origination& one : scenario.members[self.member].originations) {

@@ -5,7 +5,7 @@
 namespace kestrel::sim {
 namespace {
 
-constexpr Duration shortest_turn = std::chrono::microseconds{20};
+constexpr Duration shortest_step = std::chrono::microseconds{20};
 const Rule marking_rule{.has_member_tag = true, .add_community = community(late_tag_of_a_rule, 9)};
 
 }  // namespace
@@ -83,7 +83,7 @@ void Reloads::reload_twice(RouterIndex router, RouterIndex neighbor) {
 }
 
 void Reloads::wait_for_turns(int turns) {
-  net_.advance(turns * (shortest_turn + layout_.worst_lag));
+  net_.advance(turns * (shortest_step + layout_.worst_lag));
 }
 
 // For that neighbor, or for all of its kind, which then share the work.

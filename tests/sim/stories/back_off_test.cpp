@@ -1,8 +1,9 @@
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::back_off_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::chrono_literals;
 
 // Only the shop dials, and it cannot know when the cause is gone. Half of promise 3's minute must
@@ -47,4 +48,4 @@ TEST(BackOff, AfterTooManyPrefixesLeavesTimeToConverge) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::back_off_test

@@ -2,7 +2,7 @@
 
 #include "sim/stories/configured_routers.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::blackhole_test {
 namespace {
 
 using testing::ElementsAre;
@@ -41,10 +41,11 @@ struct Attack : testing::Test {
     return found;
   }
   auto holders(std::string_view prefix = target) {
-    return those_who(prefix, [](Route) { return true; });
+    return those_who(prefix, [](kestrel::Route) { return true; });
   }
   auto discarders(std::string_view prefix = target) {
-    return those_who(prefix, [](Route route) -> bool { return route.assessment().discards; });
+    return those_who(prefix,
+                     [](kestrel::Route route) -> bool { return route.assessment().discards; });
   }
 
   ConfiguredRouters net;
@@ -112,4 +113,4 @@ TEST_F(Attack, ARequestWithNoExportStaysInside) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::blackhole_test

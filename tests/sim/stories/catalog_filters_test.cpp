@@ -2,7 +2,7 @@
 
 #include "sim/stories/played_mesh.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::catalog_filters_test {
 namespace {
 
 using catalogs::Kind;
@@ -216,4 +216,4 @@ TEST(CatalogFilters, NeighborsAreToldWhatARouterWithoutCatalogsWouldTellThem) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::catalog_filters_test

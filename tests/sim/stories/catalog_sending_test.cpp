@@ -4,7 +4,7 @@
 #include "sim/exchange.hpp"
 #include "unit/router/catalog_stage.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::catalog_sending_test {
 namespace {
 
 using catalogs::Kind;
@@ -223,4 +223,4 @@ TEST_F(PassingOn, ACatalogThatNobodyOffersIsForgottenAndItsMemoryComesBack) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::catalog_sending_test

@@ -2,7 +2,7 @@
 
 #include "sim/stories/played_mesh.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::catalog_tails_test {
 namespace {
 
 using catalogs::Kind;
@@ -146,4 +146,4 @@ TEST(CatalogTails, NeighborsAreToldWhatARouterWithoutCatalogsWouldTellThem) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::catalog_tails_test

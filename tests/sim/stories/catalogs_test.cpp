@@ -1,9 +1,10 @@
 #include "sim/campaign/campaign.hpp"
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::catalogs_test {
 namespace {
 
+using namespace multihomed;
 using testing::ElementsAre;
 
 TEST(Catalogs, TheSameFaultsEndInTheSameTablesWithThemAndWithout) {
@@ -115,4 +116,4 @@ TEST_F(Multihomed, RoutesNearTheMessageLimitGoJustAsFarInCatalogs) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::catalogs_test

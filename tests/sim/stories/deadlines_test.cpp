@@ -2,9 +2,10 @@
 
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::deadlines_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::literals;
 using testing::ElementsAre;
 
@@ -380,4 +381,4 @@ TEST_F(LongHoldTime, ADeadlineOutlastsThoseOfManyOtherLosses) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::deadlines_test

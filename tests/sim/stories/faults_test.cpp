@@ -1,8 +1,9 @@
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::faults_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
@@ -184,4 +185,4 @@ TEST_F(Multihomed, ASlowReaderDelaysNobodyElse) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::faults_test

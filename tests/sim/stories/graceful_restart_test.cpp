@@ -4,7 +4,7 @@
 
 #include "sim/stories/restarting_mesh.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::graceful_restart_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -179,4 +179,4 @@ TEST_P(RandomRestarts, AmidChangesEndAsAFreshStartDoes) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomRestarts, testing::Range(0U, 20U));
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::graceful_restart_test

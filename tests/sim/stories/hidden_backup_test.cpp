@@ -1,8 +1,9 @@
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::hidden_backup_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
@@ -63,4 +64,4 @@ TEST_P(HiddenBackup, WithoutOneTheRouteStaysAndRegainsItsPreference) {
 INSTANTIATE_TEST_SUITE_P(Catalogs, HiddenBackup, testing::Bool());
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::hidden_backup_test

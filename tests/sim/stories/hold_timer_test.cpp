@@ -2,7 +2,7 @@
 
 #include "sim/exchange.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::hold_timer_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -35,4 +35,4 @@ TEST(HoldTimer, ABacklogThatIsReadJustInTimeExcusesASilenceForASecondAndNoLonger
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::hold_timer_test

@@ -6,7 +6,7 @@
 
 #include "sim/exchange.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::liars_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -121,4 +121,4 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Liars, testing::Range<std::uint64_t>(1, 13));
 INSTANTIATE_TEST_SUITE_P(DISABLED_LongRepairs, Liars, testing::Values(30, 48));
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::liars_test

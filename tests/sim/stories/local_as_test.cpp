@@ -1,6 +1,6 @@
 #include "sim/stories/configured_routers.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::local_as_test {
 namespace {
 
 using testing::ElementsAre;
@@ -48,4 +48,4 @@ TEST_F(Merger, AnInternalNeighborThatIsToldOfTheOldNumberRejectsOurRouteWhenItCo
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::local_as_test

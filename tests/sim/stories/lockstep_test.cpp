@@ -2,9 +2,10 @@
 
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::lockstep_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::chrono_literals;
 
 constexpr std::array prefixes{prefix, "198.51.100.0/24"};
@@ -148,4 +149,4 @@ INSTANTIATE_TEST_SUITE_P(DISABLED_DistantCrowd, LeavingInTurn,
                                          std::tuple{Between::route_server, 200, false, 4U}));
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::lockstep_test

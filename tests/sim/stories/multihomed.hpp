@@ -4,7 +4,7 @@
 
 #include "sim/exchange.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::multihomed {
 
 inline constexpr auto prefix = "192.0.2.0/24";
 
@@ -26,4 +26,4 @@ struct Multihomed : testing::Test {
   RouterIndex reader = net.add_router(Asn{400});
 };
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::multihomed

@@ -2,7 +2,7 @@
 
 #include "sim/stories/configured_routers.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::origination_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -86,4 +86,4 @@ TEST_F(Anycast, AnyOrderOfReloadsAnnouncementsAndHostChangesLeavesTheRightRoute)
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::origination_test

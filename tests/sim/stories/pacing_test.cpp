@@ -1,8 +1,9 @@
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::pacing_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
@@ -33,4 +34,4 @@ TEST(Pacing, ADeadPrefixIsWithdrawnOnceFromEachSessionAndNoPathIsExplored) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::pacing_test

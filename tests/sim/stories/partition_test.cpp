@@ -1,8 +1,9 @@
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::partition_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::chrono_literals;
 
 // A far site's routers reach three cores through one gateway. The cores serve a reader.
@@ -73,4 +74,4 @@ TEST_F(PartitionedSite, DelaysItAtLateRoutersByNoMoreThanAFewTurns) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::partition_test

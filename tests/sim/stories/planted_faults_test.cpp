@@ -2,9 +2,10 @@
 
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::planted_faults_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
@@ -278,4 +279,4 @@ TEST_F(PlantedWait, OfAnAnswer) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::planted_faults_test

@@ -3,7 +3,7 @@
 #include "shell/config_file/load.hpp"
 #include "unit/router/catalog_stage.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::refusal_test {
 namespace {
 
 Config with_export_to_second(const std::string& rule) {
@@ -51,4 +51,4 @@ TEST_F(WhileFetching, AReplacementThatTheFilterRefusesTakesTheRouteAtOnce) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::refusal_test

@@ -6,7 +6,7 @@
 #include "sim/random_routes.hpp"
 #include "sim/scripted_router.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::route_server_test {
 namespace {
 
 constexpr std::uint32_t server_asn = 999;
@@ -172,4 +172,4 @@ TEST_F(RouteServer, ANewRuleAboutARouteThatLostOnMedIsNoNews) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::route_server_test

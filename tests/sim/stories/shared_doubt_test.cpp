@@ -1,8 +1,9 @@
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::shared_doubt_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::chrono_literals;
 
 // Two borders have a link to the shop, without BFD, and each has the other's route as its backup.
@@ -159,4 +160,4 @@ TEST(TwoDoubts, ADoubtOfOneNetworkLeavesNoRouteOfAnotherWithTheBackupsSource) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::shared_doubt_test

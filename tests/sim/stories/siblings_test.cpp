@@ -5,9 +5,10 @@
 
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::siblings_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::chrono_literals;
 
 constexpr std::array prefixes{prefix, "198.51.100.0/24"};
@@ -75,4 +76,4 @@ INSTANTIATE_TEST_SUITE_P(Meshes, Siblings,
                                          std::tuple{360, 50, true}));
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::siblings_test

@@ -2,9 +2,10 @@
 
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::suspect_client_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
@@ -58,4 +59,4 @@ TEST(SuspectClient, DoubtOfTheBestRouteMovesOnlyWhoHasAnother) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::suspect_client_test

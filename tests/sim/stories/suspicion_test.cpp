@@ -1,8 +1,9 @@
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::suspicion_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
@@ -125,4 +126,4 @@ TEST_F(Suspicion, AnOnlyRouteThatWasWithdrawnDuringTheCutIsGoneOnceTcpHasResent)
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::suspicion_test

@@ -2,9 +2,10 @@
 
 #include "sim/stories/multihomed.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::upgrade_test {
 namespace {
 
+using namespace multihomed;
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
@@ -137,4 +138,4 @@ TEST(UpgradeInAHandshake, LetsNoSessionComeUpOnlyToBeClosed) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::upgrade_test

@@ -151,7 +151,7 @@ Repair pause_the_backups_source(const Trial& trial) {
   return watch(net, reader, 20s);
 }
 
-struct Study {
+struct CornerStudy {
   // Prints one row.
   void measure(const std::string& name, std::initializer_list<Duration> delays, const auto& play,
                auto... shape) {
@@ -185,7 +185,7 @@ struct Study {
 
 bool study_corners(unsigned trials) {
   using enum Between;
-  Study study{trials};
+  CornerStudy study{trials};
   const auto title = [](const char* event, unsigned count, Between between) {
     return fmt::format("{} at {}, {}", event, count, names.at(std::to_underlying(between)));
   };

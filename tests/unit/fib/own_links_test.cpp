@@ -7,7 +7,7 @@ namespace {
 
 using enum OwnLinks::Overlap;
 
-Address address(const char* text) { return Address::parse(text).value_or(Address{}); }
+Address address_of(const char* text) { return Address::parse(text).value_or(Address{}); }
 
 // One neighbor is behind a route of the host's, and one behind its default route.
 class DistantNeighbors : public testing::Test {
@@ -15,11 +15,11 @@ class DistantNeighbors : public testing::Test {
   DistantNeighbors() {
     view.set_link({1, "eth0", true, true});
     for (const char* prefix : {"11.0.0.0/24", "0.0.0.0/0"})
-      view.add_route({.prefix = *Prefix::parse(prefix), .gateway = {address("10.0.0.9"), 1}});
+      view.add_route({.prefix = *Prefix::parse(prefix), .gateway = {address_of("10.0.0.9"), 1}});
   }
 
   [[nodiscard]] OwnLinks::Overlap overlap(const char* text, const char* next_hop) const {
-    const OwnLinks links{view, {.known = {{address("11.0.0.1")}, {address("12.0.0.1")}}}, {}};
+    const OwnLinks links{view, {.known = {{address_of("11.0.0.1")}, {address_of("12.0.0.1")}}}, {}};
     const Prefix prefix = *Prefix::parse(text);
     return links.concern(prefix) ? links.overlap(prefix, Address::parse(next_hop)) : none;
   }
@@ -45,9 +45,9 @@ TEST_F(DistantNeighbors, NoRouteLeadsOneOffTheHostsWay) {
 TEST_F(DistantNeighbors, AWiderRouteIsWrittenBesideAnExemption) {
   EXPECT_EQ(overlap("11.0.0.0/25", "10.0.0.7"), none);
   EXPECT_EQ(overlap("11.0.0.0/25", "own"), none);
-  const OwnLinks links{view, {.known = {{address("11.0.0.1")}}}, {}};
+  const OwnLinks links{view, {.known = {{address_of("11.0.0.1")}}}, {}};
   const OwnLinks::DistantWay& way = links.distant().at(*Prefix::parse("11.0.0.1/32"));
-  EXPECT_EQ(way.exemption.gateway.address, address("10.0.0.9"));
+  EXPECT_EQ(way.exemption.gateway.address, address_of("10.0.0.9"));
   EXPECT_TRUE(way.outranks_learned);
 }
 

@@ -2,7 +2,7 @@
 
 #include "unit/router/catalog_stage.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::asking_test {
 namespace {
 
 using namespace catalogs;
@@ -316,4 +316,4 @@ TEST(AskingAmongTails, ABackupIsAskedAboutThoughALooseRivalComes) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::asking_test

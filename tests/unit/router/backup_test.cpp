@@ -5,7 +5,7 @@
 
 #include "unit/router/busy_router.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::backup_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -90,4 +90,4 @@ TEST(AStarvedRouter, ReplacesALostTableByTheDeadline) {
 INSTANTIATE_TEST_SUITE_P(SetsOf, Backup, testing::Values(1, 6));
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::backup_test

@@ -6,7 +6,7 @@
 
 #include "unit/router/busy_router.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::busy_server_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -273,4 +273,4 @@ TEST_F(SmallServer, CountsADeadlineFromTheRouteThatAClientHeldUnderItsOldRules) 
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::busy_server_test

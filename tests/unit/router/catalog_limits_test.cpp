@@ -2,7 +2,7 @@
 
 #include "unit/router/catalog_stage.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::catalog_limits_test {
 namespace {
 
 using catalogs::forget_record;
@@ -164,4 +164,4 @@ TEST_F(Fetching, TheNextIsAskedAtOnceWhenTheFirstForgetsOrIsLost) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::catalog_limits_test

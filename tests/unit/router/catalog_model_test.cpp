@@ -7,7 +7,7 @@
 #include "unit/router/catalog_stage.hpp"
 #include "unit/router/halving_filter.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::catalog_model_test {
 namespace {
 
 constexpr std::size_t neighbor_count = 4;
@@ -366,4 +366,4 @@ TEST(CatalogsAndUpdates, OneLooseRouteBeatsTheEntriesWithLongTailsOnly) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::catalog_model_test

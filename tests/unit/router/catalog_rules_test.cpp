@@ -2,7 +2,7 @@
 
 #include "unit/router/catalog_stage.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::catalog_rules_test {
 namespace {
 
 using namespace catalogs;
@@ -341,4 +341,4 @@ TEST_F(CatalogRules, ABodyMustMatchItsNamesCount) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::catalog_rules_test

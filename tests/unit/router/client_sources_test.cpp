@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace kestrel {
+namespace kestrel::client_sources_test {
 namespace {
 
 // The holders who are unsure once two equal rows with these notes have merged.
@@ -37,4 +37,4 @@ TEST(ClientSources, AreLostInAMergeOnlyForAClientThatHasDifferentOnes) {
 }
 
 }  // namespace
-}  // namespace kestrel
+}  // namespace kestrel::client_sources_test

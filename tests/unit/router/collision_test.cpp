@@ -3,7 +3,7 @@
 #include "sim/random_routes.hpp"
 #include "sim/scripted_router.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::collision_test {
 namespace {
 
 Config one_of_two(std::uint32_t self, std::uint32_t other) {
@@ -120,4 +120,4 @@ TEST(BothEndsDial, RetriesAreJittered) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::collision_test

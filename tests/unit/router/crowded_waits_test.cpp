@@ -2,7 +2,7 @@
 
 #include "unit/router/catalog_stage.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::crowded_waits_test {
 namespace {
 
 using namespace catalogs;
@@ -59,4 +59,4 @@ TEST_F(CrowdedWaits, TheBackupForALinkOfOursIsHeldForFourSecondsAtMost) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::crowded_waits_test

@@ -2,7 +2,7 @@
 
 #include "unit/router/catalog_stage.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::detour_test {
 namespace {
 
 using namespace catalogs;
@@ -117,4 +117,4 @@ TEST(DetourThatEndsAtAPeer, EndsWithinTwoSecondsThoughThePeerSaysWait) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::detour_test

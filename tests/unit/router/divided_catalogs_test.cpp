@@ -7,7 +7,7 @@
 #include "unit/router/catalog_stage.hpp"
 #include "unit/router/halving_filter.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::divided_catalogs_test {
 namespace {
 
 constexpr std::uint32_t size = 4096;
@@ -184,4 +184,4 @@ TEST_F(ManyHalves, ANewPathIsPassedOnInShortTurns) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::divided_catalogs_test

@@ -5,9 +5,10 @@
 #include "core/policy/rule_filter.hpp"
 #include "unit/router/busy_router.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::export_change_test {
 namespace {
 
+using kestrel::Rule;
 using namespace std::chrono_literals;
 
 Prefix numbered(std::uint32_t route) { return {Address::ipv4(0x0a000000 + (route << 8)), 24}; }
@@ -120,4 +121,4 @@ INSTANTIATE_TEST_SUITE_P(Neighbors, ExportChange,
                                          Relationship::route_server_client));
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::export_change_test

@@ -6,7 +6,7 @@
 #include "sim/scripted_router.hpp"
 #include "unit/router/customers.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::flapping_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -97,4 +97,4 @@ TEST(Flapping, NeverLeavesADeadRouteAtASlowNeighborForLong) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::flapping_test

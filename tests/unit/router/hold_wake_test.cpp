@@ -4,7 +4,7 @@
 
 #include "unit/router/busy_router.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::hold_wake_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -51,4 +51,4 @@ TEST_F(HoldWake, AHoldThatWasSleptThroughDelaysNothing) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::hold_wake_test

@@ -3,7 +3,7 @@
 #include "sim/scripted_router.hpp"
 #include "unit/router/customers.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::idle_withdrawals_test {
 namespace {
 
 // How long a bystander waits for the backup of a lost route, after a third neighbor has withdrawn
@@ -46,4 +46,4 @@ TEST(WithdrawalsOfWhatWasNeverAnnounced, DelayNoFailover) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::idle_withdrawals_test

@@ -4,7 +4,7 @@
 #include "sim/scripted_router.hpp"
 #include "unit/router/customers.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::internal_tags_test {
 namespace {
 
 // An internal neighbor of another make may leave our tags on a peer's route, but marks it
@@ -56,4 +56,4 @@ TEST_F(AnInternalNeighborsTaggedBlackhole, IsNoRequestWithOnlyToCustomer) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::internal_tags_test

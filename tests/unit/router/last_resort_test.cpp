@@ -5,7 +5,7 @@
 #include "sim/played_neighbor.hpp"
 #include "unit/router/customers.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::last_resort_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -214,4 +214,4 @@ TEST_F(ASlowRepair, KeepsItsDeadlinesThroughALongPause) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::last_resort_test

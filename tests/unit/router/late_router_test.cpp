@@ -5,7 +5,7 @@
 #include "unit/router/busy_router.hpp"
 #include "unit/router/halving_filter.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::late_router_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -66,4 +66,4 @@ TEST_F(BehindAfterCuts, WhatAFilterRefusesIsWithdrawnAtOnce) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::late_router_test

@@ -6,7 +6,7 @@
 
 #include "core/wire/message.hpp"
 
-namespace kestrel {
+namespace kestrel::life_watch_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -106,4 +106,4 @@ TEST(LifeWatch, AKeepaliveAfterABacklogIsASignOfLife) {
 }
 
 }  // namespace
-}  // namespace kestrel
+}  // namespace kestrel::life_watch_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace kestrel {
+namespace kestrel::link_judge_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -424,4 +424,4 @@ TEST_F(JudgedLink, AFlappingLinkStaysOutUntilItIsCalmAndIsThenForgiven) {
 }
 
 }  // namespace
-}  // namespace kestrel
+}  // namespace kestrel::link_judge_test

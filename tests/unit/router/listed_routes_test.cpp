@@ -4,7 +4,7 @@
 #include "core/policy/rule_filter.hpp"
 #include "unit/router/catalog_stage.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::listed_routes_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -207,4 +207,4 @@ TEST_F(OriginsInTails, OneThatIsAlsoInAnUpdateCountsOnce) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::listed_routes_test

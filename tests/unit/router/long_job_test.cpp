@@ -7,9 +7,10 @@
 #include "core/policy/rule_filter.hpp"
 #include "unit/router/busy_router.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::long_job_test {
 namespace {
 
+using kestrel::Rule;
 using namespace std::chrono_literals;
 
 // Three providers have a table with a path for each prefix. A fourth has some other prefixes.
@@ -182,4 +183,4 @@ TEST_F(LongJob, AReloadHoldsUpNothingElse) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::long_job_test

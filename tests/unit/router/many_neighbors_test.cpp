@@ -5,7 +5,7 @@
 #include "sim/scripted_router.hpp"
 #include "unit/router/customers.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::many_neighbors_test {
 namespace {
 
 constexpr std::uint32_t neighbor_count = 140;
@@ -141,4 +141,4 @@ TEST(ManyNeighbors, EachHoldsWhatIsInstalledAfterLossesStallsAndPauses) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::many_neighbors_test

@@ -1,6 +1,6 @@
 #include "unit/router/catalog_stage.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::own_next_hop_test {
 namespace {
 
 // The resend has to wait for the walk that marks a newcomer's table, which takes several turns.
@@ -29,4 +29,4 @@ TEST(OwnNextHop, ALinkLocalAddressThatComesLateSendsEachRouteOnce) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::own_next_hop_test

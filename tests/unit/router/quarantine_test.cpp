@@ -2,7 +2,7 @@
 
 #include "unit/router/catalog_stage.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::quarantine_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -84,4 +84,4 @@ TEST_F(AfterALimit, ANewLimitEndsTheWait) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::quarantine_test

@@ -3,7 +3,7 @@
 #include "sim/scripted_router.hpp"
 #include "unit/router/customers.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::range_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -98,4 +98,4 @@ TEST(RangeOfClients, ACallerIsANextHopForItsAsUntilItIsForgotten) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::range_test

@@ -5,7 +5,7 @@
 #include "core/policy/rule_filter.hpp"
 #include "unit/router/catalog_stage.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::reload_leak_test {
 namespace {
 
 constexpr Asn bad_origin{666};
@@ -184,4 +184,4 @@ TEST(Reload, ATagThatMovesFromTheExportRulesToOurListIsOnEveryRouteSent) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::reload_leak_test

@@ -3,7 +3,7 @@
 #include "sim/scripted_router.hpp"
 #include "unit/router/customers.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::repair_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -108,4 +108,4 @@ TEST(Repair, EndlessNewPrefixesThatComeAndGoReuseIds) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::repair_test

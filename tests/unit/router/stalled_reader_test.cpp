@@ -2,7 +2,7 @@
 
 #include "unit/router/busy_router.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::stalled_reader_test {
 namespace {
 
 // The first customer has stopped reading, and holds routes that the preferred provider withdrew.
@@ -48,4 +48,4 @@ TEST_F(AStalledCustomer, CatchesUpOnceItReadsThoughTheRoutesAreLostAgainAndAgain
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::stalled_reader_test

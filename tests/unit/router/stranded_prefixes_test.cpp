@@ -3,7 +3,7 @@
 #include "core/add_path/path_sender.hpp"
 #include "unit/router/busy_router.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::stranded_prefixes_test {
 namespace {
 
 // A border with a table whose sweep takes several turns. The other border has an equal route for
@@ -83,4 +83,4 @@ TEST_F(StrandedPrefixes, ReturnWithALinkThatRecoversDuringTheSweep) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::stranded_prefixes_test

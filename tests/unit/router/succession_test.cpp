@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace kestrel {
+namespace kestrel::succession_test {
 namespace {
 
 using namespace succession;
@@ -63,4 +63,4 @@ TEST(Succession, TheKeysHideNoPredecessor) {
 }
 
 }  // namespace
-}  // namespace kestrel
+}  // namespace kestrel::succession_test

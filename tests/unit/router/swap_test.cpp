@@ -7,9 +7,10 @@
 #include "core/policy/rule_filter.hpp"
 #include "unit/router/busy_router.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::swap_test {
 namespace {
 
+using kestrel::Rule;
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t half = 1 << 14;
@@ -271,4 +272,4 @@ TEST_F(Swap, ReloadsInARowRepeatNoRouteAndSoonHaveToWait) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::swap_test

@@ -2,7 +2,7 @@
 
 #include "sim/scripted_router.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::transit_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -125,4 +125,4 @@ TEST_F(Transit, AStalledNeighborSkipsToTheLatestState) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::transit_test

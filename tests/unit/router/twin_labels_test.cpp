@@ -4,7 +4,7 @@
 #include "core/policy/rule_filter.hpp"
 #include "unit/router/catalog_stage.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::twin_labels_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -116,4 +116,4 @@ TEST_F(TwinLabels, ANewExportPolicyReadsThatLabel) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::twin_labels_test

@@ -2,7 +2,7 @@
 
 #include "core/router/rib.hpp"
 
-namespace kestrel {
+namespace kestrel::woken_rows_test {
 namespace {
 
 // A neighbor with ADD-PATH is owed nothing by row, so only a wake-up brings it the route.
@@ -25,4 +25,4 @@ TEST(WokenRows, EveryPartOfARowThatSplitsTwiceIsWoken) {
 }
 
 }  // namespace
-}  // namespace kestrel
+}  // namespace kestrel::woken_rows_test

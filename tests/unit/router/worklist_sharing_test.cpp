@@ -5,7 +5,7 @@
 #include "unit/router/busy_router.hpp"
 #include "unit/router/halving_filter.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::sim::worklist_sharing_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -138,4 +138,4 @@ TEST(ExportRevisions, ASwapNeverPassesThroughMorePrefixesThoughOthersAreRevisedF
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::sim::worklist_sharing_test

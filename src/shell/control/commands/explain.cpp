@@ -247,7 +247,7 @@ std::string unmet_conditions(const Router& router, const Prefix& prefix, bool js
   return out;
 }
 
-std::string describe(const HostRoute& route, std::string_view subject, bool json) {
+std::string describe_host_route(const HostRoute& route, std::string_view subject, bool json) {
   const std::string prefix = to_string(route.prefix);
   return json ? json_line({{"kind", "host"}, {"prefix", prefix}, {"reason", route.effect}})
               : fmt::format("\nTraffic for {} follows this host's own route {}, which {}.\n",
@@ -285,7 +285,7 @@ std::string explanation(const Router& router, const Subject& asked, bool json) {
   if (!json && !offered) out += fmt::format("Nobody offers {}.\n", subject);
   const auto ours = in_use.transform([&](const Entry& it) { return prefix_of(router, it); });
   const std::optional<HostRoute> ahead = host_route_ahead(router, prefix, ours);
-  if (ahead) out += describe(*ahead, subject, json);
+  if (ahead) out += describe_host_route(*ahead, subject, json);
   if (offered && in_use && offered->id() == in_use->id()) return out;
   if (!json && !longest_match(router, prefix, true))
     out += fmt::format("No installed route covers {}.\n", subject);

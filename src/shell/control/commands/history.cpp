@@ -39,7 +39,7 @@ std::string name_of(const std::optional<Address>& address) {
   return address ? to_string(*address) : "this router";
 }
 
-std::string time_of_day(Instant time) {
+std::string date_and_time(Instant time) {
   const std::int64_t milliseconds = unix_ns(time) / 1'000'000;
   return fmt::format("{:%F %T}.{:03}Z", fmt::gmtime(std::time_t{milliseconds / 1000}),
                      milliseconds % 1000);
@@ -112,7 +112,7 @@ std::vector<Record> lines_of(const Story& story, bool json) {
     if (last.from)
       record["from"] = json ? address_or_null(*last.from) : Record(name_of(*last.from));
     if (last.path) record["as_path"] = *last.path;
-    if (!json) record["time"] = time_of_day(time);
+    if (!json) record["time"] = date_and_time(time);
     lines.push_back(std::move(record));
   };
   const auto& events = story.past.events;
@@ -120,7 +120,7 @@ std::vector<Record> lines_of(const Story& story, bool json) {
   if (const auto until = first > 0 ? events[first - 1]->end : story.past.unknown_until) {
     add(events.empty() ? *until : std::min(*until, events[first]->time),
         {{"cause", "forgotten"},
-         {"reason", "changes until " + time_of_day(*until) + " may be missing"}},
+         {"reason", "changes until " + date_and_time(*until) + " may be missing"}},
         {});
   }
   for (std::size_t index = first; index < events.size(); ++index) {
