@@ -3,7 +3,7 @@
 #   make                 kestreld, kestrelctl, kestrel-lab and kestrel-lg, in build/bin/
 #   make demo            start a small exchange, cut a member, and watch it heal
 #   make check           the quick tests, built through ccache
-#   make test            all the tests
+#   make test            all the tests, or only some PARTS
 #   make test-sanitized  the same under AddressSanitizer and UndefinedBehaviorSanitizer
 #   make test-threads    the tests of threaded code under ThreadSanitizer
 #   make fuzz            each parser under libFuzzer, for FUZZ_SECONDS (10)
@@ -14,22 +14,25 @@
 
 BUILD ?= build
 FUZZ_SECONDS ?= 10
-# One job a core, but no more than memory allows: a compiler takes up to 1.5 GiB.
-JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { jobs = int($$2 / 1572864); \
+# One job a core, but no more than memory allows: a compiler takes up to 2.5 GiB.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { jobs = int($$2 / 2621440); \
           print (jobs < 1 ? 1 : jobs < cores ? jobs : cores) }' /proc/meminfo)
 # Most system tests wait, so more of them run than there are cores.
-WORKERS ?= $$(($(JOBS) * $(if $(filter %-sanitized,$(BUILD)),3 / 2,2)))
+PER_CORE ?= $(if $(filter %-sanitized,$(BUILD)),3 / 2,2)
+WORKERS ?= $$(($(JOBS) * $(PER_CORE)))
+PARTS ?= core history lab system heavy alone large
 
 NEED := packaging/dependencies/install
 # Debian's interpreter, which is the one that sees Debian's modules.
 PYTHON := /usr/bin/python3
 CONFIGURE := cmake -B $(BUILD) -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
 CTEST = ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure --no-tests=error
+LAB_TESTS := lab_runs|bench_smoke|relay_.*
 SYSTEM_TESTS = KESTREL_BUILD=$(abspath $(BUILD)) $(PYTHON) -m pytest --durations=10 tests/system
 TIDY = xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-22 --quiet
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1) ':!journal'))
 
-.PHONY: all demo install package check test test-ctest test-system test-heavy test-alone \
+.PHONY: all demo install package check test $(PARTS:%=test-%) \
   test-programs test-sanitized test-programs-sanitized \
   test-threads test-programs-threads fuzzers fuzz lint format clean
 .NOTPARALLEL:
@@ -54,19 +57,29 @@ test-programs:
 	@$(CONFIGURE) -DKESTREL_TESTS=ON
 	cmake --build $(BUILD) --parallel $(JOBS)
 
-test: test-ctest test-system test-heavy test-alone
+test: $(PARTS:%=test-%)
 
-test-ctest: test-programs
-	$(CTEST)
+test-core: test-programs
+	$(CTEST) --exclude-regex '^(history|$(LAB_TESTS))$$'
+
+test-history: test-programs
+	$(CTEST) --tests-regex '^history$$'
+
+test-lab: test-programs
+	$(CTEST) --tests-regex '^($(LAB_TESTS))$$'
 
 test-system: test-programs
 	$(SYSTEM_TESTS) -m 'not heavy and not alone' --numprocesses $(WORKERS)
 
+test-heavy: PER_CORE = 1 / 3
 test-heavy: test-programs
-	$(SYSTEM_TESTS) -m heavy --numprocesses $$((($(JOBS) + 2) / 3))
+	$(SYSTEM_TESTS) -m heavy --numprocesses $(WORKERS)
 
 test-alone: test-programs
-	$(SYSTEM_TESTS) -m alone
+	$(SYSTEM_TESTS) -m 'alone and not large'
+
+test-large: test-programs
+	$(SYSTEM_TESTS) -m large
 
 check: CONFIGURE += -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 check: test-programs
@@ -91,10 +104,11 @@ test-programs-threads:
 	cmake --build $(BUILD)-threads --parallel $(JOBS) --target kestreld kestrelctl kestrel-lg $(THREADED_PARTS:=_tests)
 
 # Any report fails it, also one from a daemon that its test went on to kill.
+test-threads: PER_CORE = 1
 test-threads: test-programs-threads
 	@rm -rf $(RACES) && mkdir $(RACES)
 	$(foreach part,$(THREADED_PARTS),$(WATCHED) $(BUILD)-threads/tests/$(part)_tests --gtest_brief=1 &&) \
-	  KESTREL_BUILD=$(abspath $(BUILD)-threads) $(WATCHED) $(PYTHON) -m pytest --numprocesses $(JOBS) $(THREADED_TESTS); \
+	  KESTREL_BUILD=$(abspath $(BUILD)-threads) $(WATCHED) $(PYTHON) -m pytest --numprocesses $(WORKERS) $(THREADED_TESTS); \
 	  status=$$?; ! grep --recursive --no-filename '' $(RACES) && exit $$status
 
 fuzzers:
@@ -113,7 +127,7 @@ lint:
 	@clang-format-19 --dry-run --Werror $(call sources,'*.cpp' '*.hpp')
 	@$(PYTHON) -m flake8 $(call sources,'*.py')
 	@$(PYTHON) -m mypy $(call sources,'*.py')
-	shellcheck --shell=bash .ci/run $(NEED) packaging/man/render $(call sources,'*.sh' '*.bash' packaging/debian)
+	shellcheck --shell=bash --external-sources .ci/run $(NEED) packaging/man/render $(call sources,'*.sh' '*.bash' packaging/debian)
 	@printf '%s\n' $(call sources,'*.cpp') | $(TIDY) -p $(BUILD)-lint
 
 format:

@@ -13,7 +13,7 @@ import pytest
 from harness.known_bugs import known_race, symptom
 from harness.paths import KESTREL_LAB, REPOSITORY
 
-pytestmark = pytest.mark.alone
+pytestmark = [pytest.mark.alone, pytest.mark.large]
 
 MESH = "--set-size 6.5 --heavy-tail --ipv6 0.2 --churn 10 --churn-seconds 4"
 CORES = sorted(os.sched_getaffinity(0))
