@@ -121,13 +121,12 @@ void describe(CLI::App& command, RunOptions& options) {
           ->check(CLI::Range(0.0, 1.0))
           ->needs(other));
   command.add_option("--bird-program", options.fleet.bird, "The BIRD to run");
-  auto* bird =
-      command.add_option("--bird", options.fleet.bird_share, "The share of routers on BIRD")
+  command.add_option("--bird", options.fleet.bird_share, "The share of routers on BIRD")
           ->check(CLI::Range(0.0, 1.0));
   auto* delay = command
                     .add_option("--link-delay", options.link_delay_ms,
-                                "Milliseconds each way on every session")
-                    ->check(CLI::Range(0.0, 1000.0));
+                                "Milliseconds each way, on every session that states no delay")
+                    ->check(CLI::Range(0.0, longest_delay_ms));
   command.add_option("--deadline", options.deadline, "Seconds allowed for convergence")
       ->check(CLI::Range(1.0, 60.0));
   command
@@ -138,7 +137,7 @@ void describe(CLI::App& command, RunOptions& options) {
   command
       .add_flag("--forwarding", options.forwarding,
                 "A network namespace for each router, kernel routes, and real packets")
-      ->excludes(bird, delay, hosts);
+      ->excludes(hosts);
 }
 
 }  // namespace kestrel::lab

@@ -9,15 +9,19 @@ namespace kestrel::lab {
 // Each session has a cable of its own, with addresses from the ranges set aside for benchmarks.
 inline constexpr std::size_t max_cables = 65536;
 
-// One end of a cable. Ends 2N and 2N + 1 belong to session N.
+// One end of a cable. It has the number of the way that starts there.
 class CableEnd {
  public:
   CableEnd(const Scenario& scenario, SessionIndex session, RouterIndex router)
-      : number_{2 * session + (scenario.sessions[session].a == router ? 0 : 1)} {}
+      : number_{scenario.way_of(session, router)} {}
+  explicit CableEnd(WayIndex way) : number_{way} {}
 
-  [[nodiscard]] CableEnd other() const { return CableEnd{number_ ^ 1U}; }
+  [[nodiscard]] CableEnd other() const { return CableEnd{opposite(number_)}; }
   [[nodiscard]] std::string name() const { return "s" + std::to_string(number_ / 2); }
   [[nodiscard]] unsigned interface() const { return 2 + number_; }
+  // An impaired cable is two, and their inner ends are in the lab's namespace. The one that faces
+  // this end has the same index, and this name.
+  [[nodiscard]] std::string inner_name() const { return "e" + std::to_string(number_); }
 
   [[nodiscard]] Address address(Family family) const {
     if (family == Family::ipv4) return Address::ipv4(0xc6120000 + number_);  // 198.18.0.0/15
@@ -33,9 +37,7 @@ class CableEnd {
   }
 
  private:
-  explicit CableEnd(std::uint32_t number) : number_{number} {}
-
-  std::uint32_t number_;
+  WayIndex number_;
 };
 
 }  // namespace kestrel::lab

@@ -4,6 +4,7 @@
 
 #include "core/base/number.hpp"
 #include "lab/forwarding/kernel_check.hpp"
+#include "lab/support/interruption.hpp"
 #include "lab/support/text.hpp"
 
 namespace kestrel::lab {
@@ -13,6 +14,10 @@ constexpr std::uint16_t probe_port = 7002;
 constexpr std::size_t most_probes = 200'000;
 constexpr std::size_t sends_between_reads = 64;
 constexpr Duration wait_for_stragglers = Milliseconds{200};
+constexpr int probe_hops = 64;  // Linux's default
+// The delay line makes every hop of every probe, and must stay on time for the sessions.
+constexpr std::size_t most_probes_on_the_line = 20'000;
+constexpr Duration pause_on_the_line = Milliseconds{4};
 
 // /proc/net/snmp has a line of names and then one of values.
 std::uint64_t ipv4_header_errors() {
@@ -25,10 +30,9 @@ std::uint64_t ipv4_header_errors() {
 
 }  // namespace
 
-ForwardingResult ForwardingCheck::run(const Oracle& oracle) {
+ForwardingResult ForwardingCheck::run(const Oracle& oracle, const std::vector<RouterIndex>& kestrels) {
   ForwardingResult result;
-  for (RouterIndex router = 0; router < namespaces_.size(); ++router) {
-    if (!oracle.conditions().is_present(router)) continue;
+  for (const RouterIndex router : kestrels) {
     namespaces_[router].within(
         [&] { result.findings.merge(check_kernel(oracle, destinations_, router)); });
   }
@@ -63,7 +67,8 @@ ForwardingResult ForwardingCheck::run(const Oracle& oracle) {
 // Each router probes an even share of the prefixes, and another share the next time.
 std::vector<Flow> ForwardingCheck::choose_flows(const Conditions& conditions) {
   const std::size_t prefixes = scenario_.prefixes.size();
-  const std::size_t stride = 1 + prefixes * scenario_.routers.size() / most_probes;
+  const std::size_t most = scenario_.has_impaired_links() ? most_probes_on_the_line : most_probes;
+  const std::size_t stride = 1 + prefixes * scenario_.routers.size() / most;
   std::vector<Flow> flows;
   for (RouterIndex router = 0; router < scenario_.routers.size(); ++router) {
     if (!conditions.is_present(router)) continue;
@@ -80,9 +85,18 @@ std::vector<RouterIndex> ForwardingCheck::probe(const std::vector<Flow>& flows) 
   std::vector ends(flows.size(), Destinations::nowhere);
   Prober prober{namespaces_, probe_port,
                 [&](std::uint64_t tag, RouterIndex where) { ends.at(tag) = where; }};
+  const Duration pause = scenario_.has_impaired_links() ? pause_on_the_line : Duration{};
   for (std::size_t i = 0; i < flows.size(); ++i) {
     prober.send(flows[i].source, destinations_.address_in(flows[i].prefix), i);
-    if (i % sends_between_reads == 0) prober.listen(Clock::now());
+    if (i % sends_between_reads == 0) prober.listen(Clock::now() + pause);
+  }
+  // One that is missing may be going in circles.
+  Duration longest_delay{};
+  for (const Duration delay : scenario_.delays) longest_delay = std::max(longest_delay, delay);
+  const Instant all_expired = Clock::now() + probe_hops * longest_delay;
+  while (Clock::now() < all_expired && std::ranges::count(ends, Destinations::nowhere) > 0) {
+    throw_if_interrupted();
+    prober.listen(Clock::now() + wait_for_stragglers);
   }
   prober.listen(Clock::now() + wait_for_stragglers);
   return ends;

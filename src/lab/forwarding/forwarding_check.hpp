@@ -14,7 +14,7 @@ class ForwardingCheck {
         destinations_{scenario},
         traffic_{scenario, destinations_, namespaces} {}
 
-  ForwardingResult run(const Oracle& oracle);
+  ForwardingResult run(const Oracle& oracle, const std::vector<RouterIndex>& kestrels);
 
  private:
   std::vector<Flow> choose_flows(const Conditions& conditions);

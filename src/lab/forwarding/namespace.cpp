@@ -1,11 +1,9 @@
 #include "lab/forwarding/namespace.hpp"
 
+#include <fmt/format.h>
 #include <sched.h>
 
 #include "lab/namespaces/namespaces.hpp"
-#include "lab/routers/process.hpp"
-#include "lab/support/refusal.hpp"
-#include "lab/support/text.hpp"
 
 namespace kestrel::lab {
 namespace {
@@ -40,16 +38,6 @@ void Namespace::within(const std::function<void()>& task) const {
   const WayHome way_home;
   namespaces::enter_network(descriptor());
   task();
-}
-
-void Namespace::run(const std::string& program, const std::string& commands,
-                    const std::filesystem::path& scratch) const {
-  const std::filesystem::path log = scratch.string() + ".log";
-  write_file(scratch, commands);
-  write_file(log, "");
-  Process process{{"/sbin/" + program, "-batch", scratch}, log, descriptor()};
-  process.wait();
-  if (process.ending() != "exited with status 0") refuse("{} failed: {}", program, read_file(log));
 }
 
 }  // namespace kestrel::lab

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <functional>
 #include <string>
 
@@ -18,9 +17,6 @@ class Namespace {
   [[nodiscard]] std::string path() const;
   // Sockets that `task` opens belong to the namespace, as does what it sees of /proc/sys/net.
   void within(const std::function<void()>& task) const;
-  // Runs iproute2's `ip` or `tc` on a batch of commands. `scratch` is a file that it may overwrite.
-  void run(const std::string& program, const std::string& commands,
-           const std::filesystem::path& scratch) const;
 
  private:
   FileDescriptor descriptor_;

@@ -35,7 +35,10 @@ Traffic::Traffic(const Scenario& scenario, const Destinations& destinations,
 void Traffic::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const std::uint64_t round = round_times_.size();
-    round_times_.push_back(Clock::now());
+    {
+      const std::scoped_lock lock{mutex_};
+      round_times_.push_back(Clock::now());
+    }
     for (std::size_t index = 0; index < streams_.size(); ++index) {
       const Flow flow = streams_[index].flow;
       prober_.send(flow.source, destinations_.address_in(flow.prefix),
@@ -49,10 +52,18 @@ void Traffic::note_arrival(std::uint64_t tag) {
   const std::scoped_lock lock{mutex_};
   Stream& stream = streams_.at(tag % most_streams);
   const auto round = static_cast<std::uint32_t>(tag / most_streams);
-  if (round < stream.next_round) return;
-  const Duration gap = round_times_.at(round) - round_times_[stream.next_round];
-  stream.longest_gap = std::max(stream.longest_gap, gap);
-  stream.next_round = round + 1;
+  if (round >= stream.arrived.size()) stream.arrived.resize(round + 1);
+  stream.arrived[round] = true;
+}
+
+Duration Traffic::take_longest_gap(Stream& stream) const {
+  Duration longest{};
+  for (std::size_t round = stream.first_unjudged; round < stream.arrived.size(); ++round) {
+    if (!stream.arrived[round]) continue;
+    longest = std::max(longest, round_times_.at(round) - round_times_[stream.first_unjudged]);
+    stream.first_unjudged = round + 1;
+  }
+  return longest;
 }
 
 std::optional<double> Traffic::take_longest_outage(const Oracle& oracle) {
@@ -63,7 +74,7 @@ std::optional<double> Traffic::take_longest_outage(const Oracle& oracle) {
   for (Stream& stream : streams_) {
     const bool has_a_way = oracle.conditions().is_present(stream.flow.source) &&
                            destinations_.end_of(oracle, stream.flow) != Destinations::nowhere;
-    const std::chrono::duration<double> gap = std::exchange(stream.longest_gap, {});
+    const std::chrono::duration<double> gap = take_longest_gap(stream);
     if (std::exchange(stream.had_a_way, has_a_way) && has_a_way) {
       longest = std::max(longest.value_or(0), gap.count());
     }

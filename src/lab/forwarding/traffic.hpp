@@ -22,12 +22,14 @@ class Traffic {
   struct Stream {
     Flow flow;
     bool had_a_way = false;
-    std::uint32_t next_round = 0;
-    Duration longest_gap{};
+    // By round, since a packet on a short path may overtake those on a long one.
+    std::vector<bool> arrived;
+    std::size_t first_unjudged = 0;
   };
 
   void run(const std::stop_token& stop);
   void note_arrival(std::uint64_t tag);
+  Duration take_longest_gap(Stream& stream) const;
 
   const Destinations& destinations_;
   std::mutex mutex_;

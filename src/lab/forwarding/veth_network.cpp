@@ -10,6 +10,7 @@
 #include "core/config/config.hpp"
 #include "lab/forwarding/cabling.hpp"
 #include "lab/network/connection_reset.hpp"
+#include "lab/network/iproute.hpp"
 #include "lab/support/interruption.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
@@ -36,6 +37,11 @@ void make_router() {
     write_file(std::string{"/proc/sys/net/"} + name, value);
 }
 
+std::string describe_end(CableEnd end) {
+  return fmt::format("name {} index {} address {:02x}", end.name(), end.interface(),
+                     fmt::join(end.hardware_address(), ":"));
+}
+
 }  // namespace
 
 VethNetwork::VethNetwork(const Scenario& scenario, std::filesystem::path folder)
@@ -50,28 +56,45 @@ VethNetwork::VethNetwork(const Scenario& scenario, std::filesystem::path folder)
       netlinks_.emplace_back();
     });
   }
+  if (scenario.has_impaired_links()) start_delay_line();
   // A router's cables to later routers are made first, and those to earlier ones exist by then.
   for (RouterIndex router = 0; router < namespaces_.size(); ++router) {
     throw_if_interrupted();
     run(router, "ip", cable_commands(router) + address_commands(router));
   }
-  Sessions all(scenario.sessions.size());
+  Ways all(scenario.ways());
   std::iota(all.begin(), all.end(), 0);
   VethNetwork::silence(all, false);
   check_.emplace(scenario, namespaces_);
 }
 
+// A frame's source address tells from which end it comes.
+void VethNetwork::start_delay_line() {
+  write_file("/proc/sys/net/ipv6/conf/default/disable_ipv6", "1");  // the inner ends stay quiet
+  std::string commands;
+  for (WayIndex way = 0; way < scenario_.ways(); ++way) {
+    if (!scenario_.is_impaired[session_of(way)]) continue;
+    const CableEnd end{way};
+    commands += fmt::format("link add name {} index {} up type veth peer {} gso_max_segs 1 netns {}\n",
+                            end.inner_name(), end.interface(), describe_end(end),
+                            namespaces_[scenario_.sender_of(way)].path());
+  }
+  run_iproute("ip", commands, folder_);
+  line_.emplace(scenario_, 0, [this](Bytes frame) -> std::optional<DelayLine::Passage> {
+    constexpr std::size_t number_at = 6 + 2;
+    const WayIndex way = load_big_u32(&frame[number_at]);
+    if (way >= scenario_.ways()) return std::nullopt;
+    return DelayLine::Passage{way, CableEnd{way}.other().interface()};
+  });
+}
+
 std::string VethNetwork::cable_commands(RouterIndex router) const {
-  const auto describe = [](CableEnd end) {
-    return fmt::format("name {} index {} address {:02x}", end.name(), end.interface(),
-                       fmt::join(end.hardware_address(), ":"));
-  };
   std::string commands;
   for (const Link& link : scenario_.routers[router].links) {
-    if (link.neighbor < router) continue;
+    if (link.neighbor < router || scenario_.is_impaired[link.session]) continue;
     const CableEnd end{scenario_, link.session, router};
-    commands += fmt::format("link add {} type veth peer {} netns {}\n", describe(end),
-                            describe(end.other()), namespaces_[link.neighbor].path());
+    commands += fmt::format("link add {} type veth peer {} netns {}\n", describe_end(end),
+                            describe_end(end.other()), namespaces_[link.neighbor].path());
   }
   return commands;
 }
@@ -95,7 +118,7 @@ std::string VethNetwork::address_commands(RouterIndex router) const {
 
 void VethNetwork::run(RouterIndex router, const std::string& program,
                       const std::string& commands) const {
-  namespaces_[router].run(program, commands, folder_ / "network-commands");
+  run_iproute(program, commands, folder_, namespaces_[router].descriptor());
 }
 
 Wire VethNetwork::wire(RouterIndex router, const Link& link) const {
@@ -104,20 +127,17 @@ Wire VethNetwork::wire(RouterIndex router, const Link& link) const {
           .dial = {end.other().address(Family::ipv4), bgp_port}};
 }
 
-void VethNetwork::silence(const Sessions& sessions, bool silent) {
-  for (const SessionIndex session : sessions) {
-    set_neighbor(scenario_.sessions[session].a, session, silent);
-    set_neighbor(scenario_.sessions[session].b, session, silent);
-  }
+void VethNetwork::silence(const Ways& ways, bool silent) {
+  for (const WayIndex way : ways) set_neighbor(way, silent);
 }
 
 // Frames sent to a wrong hardware address vanish at the far end, while the carrier stays. Fixed
 // entries also keep a large lab clear of the kernel's limit on learned ones.
-void VethNetwork::set_neighbor(RouterIndex router, SessionIndex session, bool silent) {
-  const CableEnd end{scenario_, session, router};
+void VethNetwork::set_neighbor(WayIndex way, bool silent) {
+  const CableEnd end{way};
   auto hardware = end.other().hardware_address();
   if (silent) hardware[1] = 0xff;
-  kernel::Netlink& netlink = netlinks_[router];
+  kernel::Netlink& netlink = netlinks_[scenario_.sender_of(way)];
   for (const Family family : all_families) {
     netlink.start<ndmsg>(RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_REPLACE) = {
         .ndm_family = static_cast<std::uint8_t>(socket_domain(family)),

@@ -22,11 +22,14 @@ std::uint16_t next_port(std::uint16_t& used) {
   return first_port + used++;
 }
 
-const Scenario& without_slow_links(const Conditions& conditions) {
+// The network between hosts is real, and the lab can only cut it.
+const Scenario& with_only_cuts(const Conditions& conditions) {
   const Scenario& scenario = conditions.scenario();
-  if (std::ranges::count(scenario.events, Verb::slow, &Event::verb) > 0) {
-    refuse("events: slow works on one host only");
+  for (const Event& event : scenario.events) {
+    if (event.verb == Verb::slow) refuse("events: slow works on one host only");
+    if (event.verb == Verb::lossy) refuse("events: lossy works on one host only");
   }
+  if (scenario.has_impaired_links()) refuse("sessions: a delay works on one host only");
   return scenario;
 }
 
@@ -38,7 +41,7 @@ std::string element(const Endpoint& endpoint) {
 
 HostNetwork::HostNetwork(const Conditions& conditions, std::vector<Address> hosts, HostIndex own)
     : conditions_{conditions},
-      scenario_{without_slow_links(conditions)},
+      scenario_{with_only_cuts(conditions)},
       hosts_{std::move(hosts)},
       own_{own},
       table_{fmt::format("kestrel_lab_{}", own)},
@@ -85,18 +88,26 @@ std::uint64_t HostNetwork::bytes_from_other_hosts() {
   return number_after(firewall_.run(fmt::format("list chain ip {} input", table_)), " bytes");
 }
 
-void HostNetwork::silence(const Sessions& sessions, bool silent) {
-  loopback_.silence(with_own_ends(sessions, 2), silent);
+// The receiver's host drops a way's packets.
+void HostNetwork::silence(const Ways& ways, bool silent) {
+  Ways within;
   std::string bgp;
   std::string bfd;
-  for (const SessionIndex session : with_own_ends(sessions, 1)) {
-    const auto [a, b] = scenario_.sessions[session];
-    for (const auto& [from, to] : {std::pair{a, b}, std::pair{b, a}}) {
-      bgp += element(listeners_.at({session, from})) + ",";
-      bfd += fmt::format("{} . {},", element({address_of(from), bfd_port(from)}),
-                         element({address_of(to), bfd_port(to)}));
+  for (const WayIndex way : ways) {
+    const RouterIndex from = scenario_.sender_of(way);
+    const RouterIndex to = scenario_.receiver_of(way);
+    if (conditions_.host_of(to) != own_) continue;
+    if (conditions_.host_of(from) == own_) {
+      within.push_back(way);
+      continue;
     }
+    for (const RouterIndex end : {from, to}) {
+      bgp += element(listeners_.at({session_of(way), end})) + ",";
+    }
+    bfd += fmt::format("{} . {},", element({address_of(from), bfd_port(from)}),
+                       element({address_of(to), bfd_port(to)}));
   }
+  loopback_.silence(within, silent);
   if (bgp.empty()) return;
   firewall_.run(fmt::format("{0} element ip {1} bgp {{ {2} }}; {0} element ip {1} bfd {{ {3} }}",
                             silent ? "add" : "delete", table_, bgp, bfd));

@@ -17,7 +17,7 @@ class HostNetwork : public Network {
     return bfd_ports_[router];
   }
   [[nodiscard]] std::uint64_t bytes_from_other_hosts() override;
-  void silence(const Sessions& sessions, bool silent) override;
+  void silence(const Ways& ways, bool silent) override;
   UnixTime reset(const Sessions& sessions) override;
   void limit_rate(SessionIndex session, RouterIndex sender,
                   std::uint64_t bytes_per_second) override;

@@ -4,6 +4,7 @@
 
 #include "lab/check/findings.hpp"
 #include "lab/check/oracle.hpp"
+#include "lab/network/delay_line.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/support/wall_clock.hpp"
 
@@ -17,6 +18,7 @@ struct Wire {
 };
 
 using Sessions = std::vector<SessionIndex>;
+using Ways = std::vector<WayIndex>;
 
 struct ForwardingResult {
   Findings findings;
@@ -42,18 +44,24 @@ class Network {
   [[nodiscard]] virtual int namespace_of(RouterIndex /*router*/) const { return -1; }
   [[nodiscard]] virtual std::uint64_t bytes_from_other_hosts() { return 0; }
 
-  // Starts or stops dropping the sessions' packets, in both directions.
-  virtual void silence(const Sessions& sessions, bool silent) = 0;
+  // Starts or stops dropping all packets that go those ways.
+  virtual void silence(const Ways& ways, bool silent) = 0;
   // Aborts the sessions' connections at both ends, and returns when it began to.
   virtual UnixTime reset(const Sessions& sessions) = 0;
   // 0 lifts the limit.
   virtual void limit_rate(SessionIndex session, RouterIndex sender,
                           std::uint64_t bytes_per_second) = 0;
+  // Null unless some link has a delay or gets lossy.
+  [[nodiscard]] virtual DelayLine* delay_line() { return nullptr; }
 
   // Whether the routers fill their kernels' tables and carry packets.
   [[nodiscard]] virtual bool forwards() const { return false; }
   virtual void router_killed(RouterIndex /*router*/) {}
-  virtual ForwardingResult check_forwarding(const Oracle& /*oracle*/) { return {}; }
+  // Packets show whether any router forwards rightly. `kestrels` also have their kernels read.
+  virtual ForwardingResult check_forwarding(const Oracle& /*oracle*/,
+                                            const std::vector<RouterIndex>& /*kestrels*/) {
+    return {};
+  }
 };
 
 }  // namespace kestrel::lab

@@ -3,9 +3,10 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include <deque>
 #include <list>
 
+#include "core/base/buffer.hpp"
+#include "lab/network/packet_ring.hpp"
 #include "lab/support/parallel.hpp"
 #include "lab/support/wall_clock.hpp"
 #include "shell/io/event_loop.hpp"
@@ -19,7 +20,7 @@ namespace {
 constexpr int socket_buffer = 32 * 1024;
 constexpr int segment_size = 8 * 1024;
 constexpr std::size_t max_read = 64 * 1024;
-constexpr std::size_t max_in_flight = 1024 * 1024;
+constexpr std::size_t max_held = 1024 * 1024;
 constexpr std::uint64_t reads_per_second = 50;  // when limited
 
 FileDescriptor tcp_socket() {
@@ -28,77 +29,68 @@ FileDescriptor tcp_socket() {
   set_option(socket.get(), SOL_SOCKET, SO_SNDBUF, socket_buffer);
   set_option(socket.get(), IPPROTO_TCP, TCP_MAXSEG, segment_size);
   set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket.get(), SOL_SOCKET, SO_MARK, passed_mark);
   return socket;
 }
 
 // One direction of a connection.
 class Flow {
  public:
-  Flow(int from, int to, Duration delay, const std::atomic<std::uint64_t>& rate)
-      : from_{from}, to_{to}, delay_{delay}, rate_{rate} {}
+  Flow(int from, int to, const std::atomic<std::uint64_t>& rate)
+      : from_{from}, to_{to}, rate_{rate} {}
 
   // Moves what it can, and returns when to call it again if no socket gets ready before.
   Instant pump() {
     const Instant now = Clock::now();
     bool progress = true;
-    while (progress && !finished_) {
+    while (progress && !finished()) {
       progress = receive(now);
-      progress |= deliver(now);
+      progress |= deliver();
     }
-    const Instant next_delivery = queue_.empty() ? never : queue_.front().due;
-    return std::min(next_delivery > now ? next_delivery : never,
-                    next_read_ > now ? next_read_ : never);
+    return next_read_ > now ? next_read_ : never;
   }
 
-  [[nodiscard]] bool finished() const { return finished_; }
+  [[nodiscard]] bool finished() const { return broken_ || (closed_ && held_.empty()); }
 
  private:
-  struct Chunk {
-    Instant due;
-    std::string bytes;  // none: the sender has closed
-  };
-
   bool receive(Instant now) {
     const std::uint64_t rate = rate_;
-    if (closed_ || now < next_read_ || in_flight_ >= (rate == 0 ? max_in_flight : max_read)) {
+    if (closed_ || now < next_read_ || held_.size() >= (rate == 0 ? max_held : max_read)) {
       return false;
     }
     const std::size_t wanted =
         rate == 0 ? max_read : std::clamp<std::size_t>(rate / reads_per_second, 1, max_read);
-    static thread_local std::array<char, max_read> block;
+    static thread_local std::array<std::uint8_t, max_read> block;
     const auto count = recv(from_, block.data(), wanted, 0);
-    if (count < 0 && errno == EAGAIN) return false;
-    closed_ = count <= 0;
-    queue_.push_back({now + delay_, std::string(block.data(), closed_ ? 0 : count)});
-    in_flight_ += queue_.back().bytes.size();
-    if (rate > 0 && !closed_) {
+    if (count <= 0) {
+      closed_ = count == 0 || errno != EAGAIN;
+      return false;
+    }
+    held_.append(Bytes{block}.first(count));
+    if (rate > 0) {
       next_read_ = now + as_duration(static_cast<double>(count) / static_cast<double>(rate));
     }
     return true;
   }
 
-  bool deliver(Instant now) {
-    if (queue_.empty() || queue_.front().due > now) return false;
-    std::string& bytes = queue_.front().bytes;
-    const auto count = bytes.empty() ? 0 : send(to_, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-    if (count <= 0) {
-      finished_ = count == 0 || errno != EAGAIN;
+  bool deliver() {
+    if (held_.empty()) return false;
+    const auto count = send(to_, held_.data(), held_.size(), MSG_NOSIGNAL);
+    if (count < 0) {
+      broken_ = errno != EAGAIN;
       return false;
     }
-    in_flight_ -= count;
-    if (bytes.erase(0, count).empty()) queue_.pop_front();
+    held_.drop_front(count);
     return true;
   }
 
   int from_;
   int to_;
-  Duration delay_;
   const std::atomic<std::uint64_t>& rate_;
-  std::deque<Chunk> queue_;
-  std::size_t in_flight_ = 0;
+  Buffer held_;
   Instant next_read_;
-  bool closed_ = false;
-  bool finished_ = false;
+  bool closed_ = false;  // by the sender
+  bool broken_ = false;
 };
 
 struct Connection {
@@ -140,9 +132,9 @@ class Worker {
     if (!begin_connect(callee, onward)) return;
 
     const auto connection = connections_.emplace(connections_.end());
-    connection->flows.emplace_back(caller.get(), callee.get(), settings_.delay,
+    connection->flows.emplace_back(caller.get(), callee.get(),
                                    rates.at({source, target}));
-    connection->flows.emplace_back(callee.get(), caller.get(), settings_.delay,
+    connection->flows.emplace_back(callee.get(), caller.get(),
                                    rates.at({target, source}));
     for (const int socket : {caller.get(), callee.get()}) {
       connection->watches.emplace_back(loop_, socket, EPOLLIN | EPOLLOUT | EPOLLET,
@@ -169,9 +161,9 @@ class Worker {
 
 }  // namespace
 
-Relay::Relay(std::uint16_t port, std::uint16_t onward_port, Duration delay,
+Relay::Relay(std::uint16_t port, std::uint16_t onward_port,
              const std::vector<Direction>& directions)
-    : settings_{.port = port, .onward_port = onward_port, .delay = delay} {
+    : settings_{.port = port, .onward_port = onward_port} {
   for (const Direction& direction : directions) settings_.bytes_per_second[direction] = 0;
   constexpr std::size_t directions_per_thread = 200;
   const auto threads =

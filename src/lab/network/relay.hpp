@@ -6,13 +6,13 @@
 #include <vector>
 
 #include "core/base/address.hpp"
-#include "core/base/time.hpp"
 
 namespace kestrel::lab {
 
-// Carries TCP connections with a delay and at a limited rate. A router dials its neighbor's
+// Carries TCP connections at a limited rate. A router dials its neighbor's
 // address at the relay's port, and the relay dials on from the router's address, so both halves
-// pass the firewall as the session itself would.
+// pass the firewall as the session itself would. Only what the routers send passes the delay line,
+// so a byte is delayed once.
 class Relay {
  public:
   using Direction = std::pair<Address, Address>;  // from, to
@@ -20,13 +20,11 @@ class Relay {
   struct Settings {
     std::uint16_t port = 0;
     std::uint16_t onward_port = 0;
-    Duration delay{};
     std::map<Direction, std::atomic<std::uint64_t>> bytes_per_second;  // 0: no limit
   };
 
   // `directions` are those that may be limited later.
-  Relay(std::uint16_t port, std::uint16_t onward_port, Duration delay,
-        const std::vector<Direction>& directions);
+  Relay(std::uint16_t port, std::uint16_t onward_port, const std::vector<Direction>& directions);
 
   void limit_rate(const Direction& direction, std::uint64_t bytes_per_second) {
     settings_.bytes_per_second.at(direction) = bytes_per_second;

@@ -38,11 +38,16 @@ filter to_inside {
 )";
 
 // A kernel protocol that exports nothing still counts the changes of best route that it is offered.
+// A table can have only one, so the one that fills the kernel's main table counts too. It leaves out
+// the member's own prefixes, which the host has already.
+constexpr int main_kernel_table = 254;
+
 std::string counter(std::string_view name, int version, std::string_view table, int kernel_table) {
   return fmt::format(
       "protocol kernel count_{0}{1} {{ kernel table {3}; scan time 86400; "
-      "ipv{1} {{ table {2}{1}; import none; export none; }}; }}\n",
-      name, version, table, kernel_table);
+      "ipv{1} {{ table {2}{1}; import none; export {4}; }}; }}\n",
+      name, version, table, kernel_table,
+      kernel_table == main_kernel_table ? "where source != RTS_STATIC" : "none");
 }
 
 // The churning prefixes are copied to a second table, and its changes are subtracted.
@@ -52,7 +57,7 @@ std::string counters(const Setup& setup, Family family) {
   for (const Prefix& prefix : setup.churning) {
     if (prefix.family() == family) churning.push_back(to_string(prefix));
   }
-  std::string text = counter("all", version, "master", 100);
+  std::string text = counter("all", version, "master", setup.network.forwards() ? main_kernel_table : 100);
   if (churning.empty()) return text;
   return text +
          fmt::format(
@@ -127,18 +132,22 @@ std::string_view role(Relationship neighbor) {
 std::string session(const Setup& setup, RouterIndex router, const Link& link) {
   const Wire wire = setup.network.wire(router, link);
   const auto asn = std::to_underlying(setup.scenario.routers[link.neighbor].asn);
+  // On loopback a router has only an IPv4 address, and no next hop is on a link.
+  const bool has_cable = setup.network.forwards();
   return fmt::format(R"(
 protocol bgp n{0} from session {{
   local {1} port {2} as OWN;
   neighbor {3} port {4} as {5};
   {6}
-  ipv4 {{ next hop self; igp table igp4; {7} }};
-  ipv6 {{ next hop self; extended next hop on; igp table igp4; igp table igp6; {7} }};
+  ipv4 {{ next hop self; {8} {7} }};
+  ipv6 {{ next hop self; {9} {7} }};
 }}
 )",
                      link.neighbor, to_string(wire.listen.address), wire.listen.port,
                      to_string(wire.dial.address), wire.dial.port, asn, role(link.relationship),
-                     filters(setup.scenario.routers[router], link.relationship, asn));
+                     filters(setup.scenario.routers[router], link.relationship, asn),
+ has_cable ? "" : "igp table igp4;",
+ has_cable ? "" : "extended next hop on; igp table igp4; igp table igp6;");
 }
 
 }  // namespace
@@ -152,19 +161,21 @@ std::string bird_config(const Setup& setup, RouterIndex router, const std::strin
       std::to_underlying(setup.scenario.routers[router].asn), bird_rules, originations);
   for (const Family family : all_families) text += counters(setup, family);
   text += bird_policies(setup.scenario.routers[router]);
+  const bool has_cables = setup.network.forwards();
+  const std::string_view reach = has_cables ? "direct" : "multihop";
   if (setup.bfd) {
-    text +=
-        "protocol bfd { strict bind yes; accept ipv4 multihop; multihop { interval 300 ms; "
-        "multiplier 3; }; }\n";
+    text += fmt::format(
+        "protocol bfd {{ strict bind yes; accept ipv4 {}; {} {{ interval 300 ms; multiplier 3; }}; }}\n",
+        reach, has_cables ? "interface \"*\"" : "multihop");
   }
   text += fmt::format(R"(
 template bgp session {{
-  multihop; strict bind on; graceful restart off; enable extended messages on; debug {{ events }};
+  {}; strict bind on; graceful restart off; enable extended messages on; debug {{ events }};
   connect delay time 1; connect retry time 2; error wait time 1, 2;
   hold time {}; bfd {}; {}
 }}
 )",
-                      setup.hold_seconds, setup.bfd ? "on" : "off",
+                      reach, setup.hold_seconds, setup.bfd ? "on" : "off",
                       has_send_hold_timer ? "send hold time 0;" : "");
   for (const Link& link : setup.scenario.routers[router].links)
     text += session(setup, router, link);

@@ -17,8 +17,7 @@ std::unique_ptr<Network> make_network(const Conditions& conditions, const RunOpt
   if (options.hosts.empty()) {
     enter_own_network();
     if (options.forwarding) return std::make_unique<VethNetwork>(conditions.scenario(), folder);
-    return std::make_unique<LoopbackNetwork>(conditions.scenario(), "kestrel_lab",
-                                             as_duration(options.link_delay_ms / 1000));
+    return std::make_unique<LoopbackNetwork>(conditions.scenario(), "kestrel_lab", folder);
   }
   std::vector<Address> hosts;
   std::ranges::transform(options.hosts, std::back_inserter(hosts), resolve_host);
@@ -52,7 +51,7 @@ Exchange::Exchange(const Scenario& scenario, const RunOptions& options,
       fleet_{setup_, conditions_, options.fleet},
       monitor_{loop_, fleet_},
       meter_{loop_, fleet_, monitor_},
-      silenced_(scenario.sessions.size()),
+      silenced_(scenario.ways()),
       usable_(scenario.sessions.size(), true) {}
 
 std::map<RouterIndex, Endpoint> Exchange::start_feeders(HostIndex host) {
@@ -105,6 +104,8 @@ void Exchange::apply(const Event& event, Effect& effect) {
     effect.at = network_->reset(external_sessions(scenario(), event.member));
   } else if (event.verb == Verb::slow) {
     network_->limit_rate(event.session, event.router, event.bytes_per_second);
+  } else if (event.verb == Verb::lossy) {
+    network_->delay_line()->set_loss(event.session, event.loss);
   } else if (event.verb >= Verb::kill && event.verb <= Verb::resume && fleet_.has(event.router)) {
     update_process(event.router, effect);
   } else if (event.verb == Verb::upgrade && fleet_.has(event.router)) {
@@ -113,13 +114,15 @@ void Exchange::apply(const Event& event, Effect& effect) {
 }
 
 void Exchange::update_sessions(Effect& effect) {
-  Sessions to_silence;
-  Sessions to_restore;
-  for (SessionIndex session = 0; session < usable_.size(); ++session) {
-    if (conditions_.is_silenced(session) != silenced_[session]) {
-      silenced_[session].flip();
-      (silenced_[session] ? to_silence : to_restore).push_back(session);
+  Ways to_silence;
+  Ways to_restore;
+  for (WayIndex way = 0; way < silenced_.size(); ++way) {
+    if (conditions_.is_silenced(way) != silenced_[way]) {
+      silenced_[way].flip();
+      (silenced_[way] ? to_silence : to_restore).push_back(way);
     }
+  }
+  for (SessionIndex session = 0; session < usable_.size(); ++session) {
     if (conditions_.is_usable(session) != usable_[session]) {
       usable_[session].flip();
       (usable_[session] ? effect.regained : effect.lost).push_back(session);

@@ -65,8 +65,8 @@ class Exchange {
   Fleet fleet_;
   Monitor monitor_;
   Meter meter_;
-  std::vector<bool> silenced_;
-  std::vector<bool> usable_;
+  std::vector<bool> silenced_;  // by way
+  std::vector<bool> usable_;    // by session
   bool started_ = false;
   double inspection_cpu_ = 0;
 };

@@ -58,6 +58,7 @@ Record Player::play() {
     zero_ = options_.by_the_clock() ? zero_ + options_.check_window : unix_now() - step.at();
   }
   update_record();
+  report_punctuality();
   // Other hosts may still be checking, and would see our routers vanish.
   if (options_.by_the_clock()) wait_until(zero_ + (steps_.empty() ? 0 : steps_.back().at()));
   return record_;
@@ -194,8 +195,11 @@ void Player::conclude(const Verification& verification, std::size_t step) {
   const bool reads_tables = findings.count(Flaw::unchecked) == 0;
   findings.merge(findings.empty() ? withdrawals_.all_is_right(verification.awaits_expiry())
                                   : withdrawals_.search_overdue(reads_tables));
-  // A slow link moves the deadline, since the changes may not fit through it in the time.
-  if (check.convergence > options_.deadline && exchange_.conditions().rate_limits().empty()) {
+  // A slow link moves the deadline, since the changes may not fit through it in the time. A lossy
+  // one is a change that goes on.
+  const Conditions& conditions = exchange_.conditions();
+  if (check.convergence > options_.deadline && conditions.rate_limits().empty() &&
+      !conditions.has_lossy_links()) {
     findings.note(Flaw::slow_convergence, fmt::format("check {} took {:.1f} s to converge",
                                                       record_.checks.size(), check.convergence));
   }
@@ -255,6 +259,20 @@ void Player::update_record() {
 void Player::say(std::string_view text) {
   last_said_ = unix_now();
   fmt::print(stderr, "{:7.1f} s  {}\n", last_said_ - record_.began, text);
+}
+
+void Player::report_punctuality() {
+  DelayLine* line = exchange_.network().delay_line();
+  if (line == nullptr) return;
+  const Punctuality links = line->punctuality();
+  say(fmt::format("the links carried {} packets: half at most {:.2f} ms late, 99% {:.2f} ms, all "
+                  "{:.2f} ms",
+                  format_count(links.packets), 1000 * links.median, 1000 * links.slowest_percent,
+                  1000 * links.slowest));
+  if (links.overflows > 0) {
+    say(fmt::format("warning: they lost {} more, as this host could not keep up",
+                    format_count(links.overflows)));
+  }
 }
 
 void Player::show_progress() {

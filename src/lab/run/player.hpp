@@ -27,6 +27,7 @@ class Player {
   void update_record();
   void say(std::string_view text);
   void show_progress();
+  void report_punctuality();
 
   Exchange& exchange_;
   const RunOptions& options_;

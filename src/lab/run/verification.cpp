@@ -112,7 +112,9 @@ bool Verification::round(UnixTime deadline) {
       std::ranges::all_of(routers_, [&](RouterIndex router) { return is_right(router); });
   if (!has_seen_right_tables_ || !session_findings().empty()) return false;
   if (exchange_.network().forwards()) {
-    exchange_.meanwhile([&] { forwarding_ = exchange_.network().check_forwarding(*oracle_); });
+    std::vector<RouterIndex> kestrels = routers_;
+    std::erase_if(kestrels, [&](auto router) { return exchange_.fleet().make(router).name() == "bird"; });
+    exchange_.meanwhile([&] { forwarding_ = exchange_.network().check_forwarding(*oracle_, kestrels); });
   }
   return forwarding_.findings.empty();
 }

@@ -22,6 +22,8 @@ Conditions::Conditions(const Scenario& scenario, std::size_t hosts)
       paused_(scenario.routers.size()),
       cut_members_(scenario.members.size()),
       cut_links_(scenario.sessions.size()),
+      muted_(scenario.ways()),
+      losses_(scenario.sessions.size()),
       withdrawn_(scenario.originations.size()) {}
 
 void Conditions::apply(const Event& event) {
@@ -34,6 +36,13 @@ void Conditions::apply(const Event& event) {
     case Verb::cut_link:
     case Verb::restore_link:
       cut_links_[event.session] = event.verb == Verb::cut_link;
+      break;
+    case Verb::mute:
+    case Verb::unmute:
+      muted_[scenario_->way_of(event.session, event.router)] = event.verb == Verb::mute;
+      break;
+    case Verb::lossy:
+      losses_[event.session] = event.loss;
       break;
     case Verb::partition:
       partitions_.emplace_back(event.group.begin(), event.group.end());
@@ -79,8 +88,9 @@ void Conditions::apply(const Event& event) {
   }
 }
 
-bool Conditions::is_silenced(SessionIndex session) const {
-  if (cut_links_[session]) return true;
+bool Conditions::is_silenced(WayIndex way) const {
+  const SessionIndex session = session_of(way);
+  if (cut_links_[session] || muted_[way] || losses_[session] == 1) return true;
   const MemberIndex a = scenario_->routers[scenario_->sessions[session].a].member;
   const MemberIndex b = scenario_->routers[scenario_->sessions[session].b].member;
   return a != b && (cut_members_[a] || cut_members_[b] || separates(partitions_, a, b));
@@ -88,8 +98,22 @@ bool Conditions::is_silenced(SessionIndex session) const {
 
 bool Conditions::is_usable(SessionIndex session) const {
   const auto [a, b] = scenario_->sessions[session];
-  return is_present(a) && is_present(b) && !is_silenced(session) &&
+  const WayIndex way = scenario_->way_of(session, a);
+  return is_present(a) && is_present(b) && !is_silenced(way) && !muted_[opposite(way)] &&
          !separates(host_splits_, host_of_[a], host_of_[b]);
+}
+
+bool Conditions::has_lossy_links() const {
+  for (SessionIndex session = 0; session < losses_.size(); ++session) {
+    if (is_lossy(session)) return true;
+  }
+  return false;
+}
+
+Conditions Conditions::without_lossy_links() const {
+  Conditions rest = *this;
+  for (double& loss : rest.losses_) loss = loss > 0 ? 1 : 0;
+  return rest;
 }
 
 }  // namespace kestrel::lab

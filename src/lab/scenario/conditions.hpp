@@ -23,10 +23,17 @@ class Conditions {
   [[nodiscard]] bool is_present(RouterIndex router) const {
     return !killed_[router] && !paused_[router] && !is_lost(host_of_[router]);
   }
-  // Whether the lab drops the session's packets.
-  [[nodiscard]] bool is_silenced(SessionIndex session) const;
-  // Whether the session should be established.
+  // Whether the lab drops all packets that go that way.
+  [[nodiscard]] bool is_silenced(WayIndex way) const;
+  // Whether the session should be established, or may be if it is lossy.
   [[nodiscard]] bool is_usable(SessionIndex session) const;
+  // Whether it is usable, but loses some packets. Its routers may then use it or avoid it.
+  [[nodiscard]] bool is_lossy(SessionIndex session) const {
+    return losses_[session] > 0 && is_usable(session);
+  }
+  [[nodiscard]] bool has_lossy_links() const;
+  // The same conditions, with the lossy links cut.
+  [[nodiscard]] Conditions without_lossy_links() const;
   [[nodiscard]] bool is_withdrawn(OriginationIndex origination) const {
     return withdrawn_[origination];
   }
@@ -42,6 +49,8 @@ class Conditions {
   std::vector<bool> paused_;
   std::vector<bool> cut_members_;
   std::vector<bool> cut_links_;
+  std::vector<bool> muted_;     // by way
+  std::vector<double> losses_;  // by session
   std::vector<bool> withdrawn_;
   Sides partitions_;
   Sides host_splits_;

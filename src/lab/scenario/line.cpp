@@ -1,8 +1,17 @@
 #include "lab/scenario/line.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace kestrel::lab {
+
+double Line::amount(std::string_view word, double most, std::string_view unit) const {
+  const auto value = parse_number<double>(word);
+  if (!value || std::isnan(*value) || *value < 0 || *value > most) {
+    fail("{:?} is not a number from 0 to {} ({})", word, most, unit);
+  }
+  return *value;
+}
 
 Asn Line::asn(std::string_view word) const {
   if (boost::istarts_with(word, "as")) word.remove_prefix(2);

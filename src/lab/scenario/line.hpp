@@ -35,6 +35,8 @@ struct Line {
     return *value;
   }
 
+  // From 0 to `most`.
+  [[nodiscard]] double amount(std::string_view word, double most, std::string_view unit) const;
   [[nodiscard]] Asn asn(std::string_view word) const;
   // Not a large one.
   [[nodiscard]] Community community(std::string_view word) const;

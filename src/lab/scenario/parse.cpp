@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "lab/scenario/line.hpp"
+#include "lab/support/wall_clock.hpp"
 
 namespace kestrel::lab {
 namespace {
@@ -40,8 +41,13 @@ std::pair<Relationship, Relationship> relationships(const Line& line, std::strin
   line.fail("{:?} is not provider-of, peer or internal", kind);
 }
 
-void add_session(const Line& line, Scenario& scenario, const Names& names) {
-  line.expect("A B KIND");
+void add_session(const Line& line, Scenario& scenario, const Names& names, double delay_ms) {
+  if (line.words.size() > 3) {
+    line.expect("A B KIND MILLISECONDS");
+    delay_ms = line.amount(line.words[3], longest_delay_ms, "milliseconds");
+  } else {
+    line.expect("A B KIND");
+  }
   const RouterIndex a = names.router(line, line.words[0]);
   const RouterIndex b = names.router(line, line.words[1]);
   const auto [b_to_a, a_to_b] = relationships(line, line.words[2]);
@@ -55,23 +61,28 @@ void add_session(const Line& line, Scenario& scenario, const Names& names) {
   }
   const auto session = static_cast<SessionIndex>(scenario.sessions.size());
   scenario.sessions.push_back({a, b});
+  scenario.delays.push_back(as_duration(delay_ms / 1000));
+  scenario.is_impaired.push_back(delay_ms > 0);
   scenario.routers[a].links.push_back({session, b, b_to_a});
   scenario.routers[b].links.push_back({session, a, a_to_b});
 }
 
 }  // namespace
 
-Scenario parse_scenario(const ScenarioText& text) {
+Scenario parse_scenario(const ScenarioText& text, double delay_ms) {
   Scenario scenario;
   Names names;
   for_each_line("routers", text.routers,
                 [&](const Line& line) { add_router(line, scenario, names); });
   if (scenario.routers.empty()) refuse("routers: the file lists no router");
   for_each_line("sessions", text.sessions,
-                [&](const Line& line) { add_session(line, scenario, names); });
+                [&](const Line& line) { add_session(line, scenario, names, delay_ms); });
   parse_policies(text.policies, scenario, names);
   parse_prefixes(text.prefixes, scenario, names);
   scenario.events = parse_events(text.events, scenario, names);
+  for (const Event& event : scenario.events) {
+    if (event.verb == Verb::lossy) scenario.is_impaired[event.session] = true;
+  }
   for (const auto* file : {&text.routers, &text.sessions, &text.prefixes, &text.events}) {
     boost::hash_combine(scenario.digest, *file);
   }

@@ -19,6 +19,8 @@ constexpr auto grammars = std::to_array<Grammar>({
     {"reset-member", Verb::reset_member, "ASN"},
     {"cut-link", Verb::cut_link, "A B"},
     {"restore-link", Verb::restore_link, "A B"},
+    {"mute", Verb::mute, "A B"},
+    {"unmute", Verb::unmute, "A B"},
     {"partition", Verb::partition, "ASN,ASN,..."},
     {"heal", Verb::heal, ""},
     {"kill", Verb::kill, "NAME"},
@@ -27,6 +29,7 @@ constexpr auto grammars = std::to_array<Grammar>({
     {"resume", Verb::resume, "NAME"},
     {"upgrade", Verb::upgrade, "NAME"},
     {"slow", Verb::slow, "A B BYTES_PER_SECOND"},
+    {"lossy", Verb::lossy, "A B PERCENT"},
     {"withdraw", Verb::withdraw, "ASN FIRST COUNT"},
     {"announce", Verb::announce, "ASN FIRST COUNT"},
     {"check", Verb::check, ""},
@@ -76,6 +79,8 @@ class EventParser {
       event_.session = link->session;
     } else if (field == "BYTES_PER_SECOND") {
       event_.bytes_per_second = line_.number<std::uint64_t>(word, "a number of bytes");
+    } else if (field == "PERCENT") {
+      event_.loss = line_.amount(word, 100, "percent") / 100;
     } else if (field == "FIRST") {
       event_.first = line_.number<std::uint32_t>(word, "a position");
     } else if (field == "COUNT") {

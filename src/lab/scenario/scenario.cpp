@@ -40,6 +40,10 @@ const Link* Scenario::link_between(RouterIndex router, RouterIndex neighbor) con
   return found == links.end() ? nullptr : &*found;
 }
 
+bool Scenario::has_impaired_links() const {
+  return std::ranges::any_of(is_impaired, std::identity{});
+}
+
 std::string Scenario::session_name(SessionIndex session) const {
   return routers[sessions[session].a].name + " - " + routers[sessions[session].b].name;
 }

@@ -11,6 +11,7 @@
 #include "core/base/address.hpp"
 #include "core/base/attributes.hpp"
 #include "core/base/identity.hpp"
+#include "core/base/time.hpp"
 #include "lab/scenario/prefix_hash.hpp"
 
 // A scenario folder, read and cross-referenced. Everything is named by its position in a vector.
@@ -20,6 +21,8 @@ namespace kestrel::lab {
 using RouterIndex = std::uint32_t;
 using MemberIndex = std::uint32_t;
 using SessionIndex = std::uint32_t;
+// One direction of a session. Way 2N carries what session N's `a` sends, and 2N + 1 the answers.
+using WayIndex = std::uint32_t;
 using PrefixIndex = std::uint32_t;
 using OriginationIndex = std::uint32_t;
 using HostIndex = std::uint32_t;
@@ -28,6 +31,7 @@ using TailIndex = std::uint32_t;
 using Marks = std::uint64_t;
 
 inline constexpr std::size_t max_routers = 20'000;
+inline constexpr double longest_delay_ms = 1000;
 inline constexpr Asn as_trans{23456};  // RFC 6793
 
 // A prefix with a path of its own is announced to its member's first router by a customer, the
@@ -77,6 +81,9 @@ struct Session {
   RouterIndex b = 0;
 };
 
+constexpr SessionIndex session_of(WayIndex way) { return way / 2; }
+constexpr WayIndex opposite(WayIndex way) { return way ^ 1U; }
+
 // One line of `prefixes`.
 struct Origination {
   PrefixIndex prefix = 0;
@@ -92,6 +99,8 @@ enum class Verb : std::uint8_t {
   reset_member,
   cut_link,
   restore_link,
+  mute,
+  unmute,
   partition,
   heal,
   kill,
@@ -100,6 +109,7 @@ enum class Verb : std::uint8_t {
   resume,
   upgrade,
   slow,
+  lossy,
   withdraw,
   announce,
   check,
@@ -116,12 +126,13 @@ struct Event {
   Verb verb = Verb::check;
   std::string text;  // as written, without the time
   MemberIndex member = 0;
-  RouterIndex router = 0;  // for `slow`, the sender
+  RouterIndex router = 0;  // for `slow` and `mute`, the sender
   SessionIndex session = 0;
   std::vector<std::uint32_t> group;  // members of a partition, or hosts
   std::uint32_t first = 0;
   std::uint32_t count = 0;
   std::uint64_t bytes_per_second = 0;
+  double loss = 0;  // the share of packets
 
   [[nodiscard]] bool changes_originations() const {
     return verb == Verb::withdraw || verb == Verb::announce;
@@ -138,6 +149,8 @@ struct Scenario {
   std::vector<Router> routers;
   std::vector<Member> members;
   std::vector<Session> sessions;
+  std::vector<Duration> delays;  // by session, each way
+  std::vector<bool> is_impaired;  // by session: it has a delay, or an event makes it lossy
   std::vector<Prefix> prefixes;  // distinct
   boost::unordered_flat_map<Prefix, PrefixIndex, PrefixHash> prefix_indexes;
   std::vector<Origination> originations;
@@ -152,6 +165,15 @@ struct Scenario {
   [[nodiscard]] bool is_fed(const Origination& origination) const {
     return tail_of[origination.prefix] != 0;
   }
+  [[nodiscard]] std::size_t ways() const { return 2 * sessions.size(); }
+  [[nodiscard]] WayIndex way_of(SessionIndex session, RouterIndex sender) const {
+    return 2 * session + (sessions[session].a == sender ? 0 : 1);
+  }
+  [[nodiscard]] RouterIndex sender_of(WayIndex way) const {
+    return way % 2 == 0 ? sessions[session_of(way)].a : sessions[session_of(way)].b;
+  }
+  [[nodiscard]] RouterIndex receiver_of(WayIndex way) const { return sender_of(opposite(way)); }
+  [[nodiscard]] bool has_impaired_links() const;
   [[nodiscard]] std::string session_name(SessionIndex session) const;
   [[nodiscard]] std::span<const OriginationIndex> originations_of(const Event& event) const {
     return std::span{members[event.member].originations}.subspan(event.first, event.count);
@@ -179,7 +201,8 @@ struct ScenarioText {
   void write(const std::filesystem::path& folder) const;
 };
 
-// Throws a Refusal that names the file and line of the first fault.
-Scenario parse_scenario(const ScenarioText& text);
+// Throws a Refusal that names the file and line of the first fault. The delay is for the
+// sessions that state none.
+Scenario parse_scenario(const ScenarioText& text, double delay_ms = 0);
 
 }  // namespace kestrel::lab
