@@ -4,9 +4,10 @@
 
 namespace kestrel::lab {
 
-TableCheck::TableCheck(const Oracle& oracle, const PathRules& rules, RouterIndex router)
+TableCheck::TableCheck(const Oracle& oracle, const PathRules& rules, RouterIndex router, const Latitude* latitude)
     : oracle_{oracle},
       rules_{rules},
+      latitude_{latitude},
       scenario_{oracle.conditions().scenario()},
       router_{router},
       seen_(scenario_.prefixes.size()) {}
@@ -34,8 +35,8 @@ void TableCheck::add(const Prefix& prefix, const AlikeRoutes& routes) {
   const auto expected = oracle_.neighbor_id(origins, router_);
   if (!verdict_ || verdict_->origins != origins || verdict_->tail != tail) {
     verdict_ = {origins, tail,
-                expected == routes.neighbor &&
-                    std::ranges::equal(routes.path, expected_path(origins, tail))};
+                (expected == routes.neighbor &&
+                    std::ranges::equal(routes.path, expected_path(origins, tail))) || is_tolerated(origins, tail, routes)};
   }
   if (!is_repeat && verdict_->is_right) return;
   if (!flaw_) flaw_ = rules_.diagnose(router_, routes);
@@ -46,10 +47,18 @@ void TableCheck::add(const Prefix& prefix, const AlikeRoutes& routes) {
   });
 }
 
+// It need not be the best, but must be a lawful way to the prefix.
+bool TableCheck::is_tolerated(OriginClass origins, TailIndex tail, const AlikeRoutes& routes) const {
+  return latitude_ != nullptr && latitude_->concerns(origins) &&
+         latitude_->leads_to(origins, tail, router_, routes.path) &&
+         rules_.diagnose(router_, routes) == Flaw::wrong_best_path;
+}
+
 Findings TableCheck::finish() {
   for (PrefixIndex prefix = 0; prefix < seen_.size(); ++prefix) {
     const OriginClass origins = oracle_.class_of(prefix);
     if (seen_[prefix] || !oracle_.neighbor_id(origins, router_)) continue;
+    if (latitude_ != nullptr && latitude_->may_lack(origins, router_)) continue;
     findings_.add(Flaw::missing_route, [&] {
       return fmt::format("{} has no route to {}; expected {}", scenario_.routers[router_].name,
                          to_string(scenario_.prefixes[prefix]),

@@ -2,7 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "lab/check/oracle.hpp"
+#include "lab/check/latitude.hpp"
 #include "lab/check/path_rules.hpp"
 
 namespace kestrel::lab {
@@ -10,7 +10,9 @@ namespace kestrel::lab {
 // Compares one router's table, fed to it in pieces, with the oracle's, and says what is wrong.
 class TableCheck {
  public:
-  TableCheck(const Oracle& oracle, const PathRules& rules, RouterIndex router);
+  // `latitude` is null unless a link is lossy.
+  TableCheck(const Oracle& oracle, const PathRules& rules, RouterIndex router,
+ const Latitude* latitude = nullptr);
 
   void add(const AlikeRoutes& routes);
   // Call once, after the whole table.
@@ -25,11 +27,13 @@ class TableCheck {
   };
 
   void add(const Prefix& prefix, const AlikeRoutes& routes);
+  [[nodiscard]] bool is_tolerated(OriginClass origins, TailIndex tail, const AlikeRoutes& routes) const;
   [[nodiscard]] std::vector<Asn> expected_path(OriginClass origins, TailIndex tail) const;
   [[nodiscard]] std::string describe_expected(OriginClass origins, TailIndex tail) const;
 
   const Oracle& oracle_;
   const PathRules& rules_;
+  const Latitude* latitude_;
   const Scenario& scenario_;
   RouterIndex router_;
   std::vector<bool> seen_;

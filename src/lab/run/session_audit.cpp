@@ -68,7 +68,7 @@ void SessionAudit::note(const Step& step, const Effect& effect) {
   }
   for (const SessionIndex session : effect.regained) note_return(session, until);
   for (const Event& event : step.events) {
-    if (event.verb != Verb::slow) continue;
+    if (event.verb != Verb::slow && event.verb != Verb::lossy) continue;
     Entry& entry = entries_[event.session];
     const bool was_choked = std::exchange(entry.is_choked, is_disturbed(event.session));
     if (was_choked) entry.disturbed_until = unix_now();
@@ -113,10 +113,11 @@ void SessionAudit::excuse_all() {
     entry.add({Excuse::any_number, 0, unix_now() + hold_seconds_}, true);
 }
 
-// A link too slow to carry the longest message within a hold time may lose its session.
+// A link may lose its session if it is lossy, or too slow to carry the longest message within a
+// hold time.
 bool SessionAudit::is_disturbed(SessionIndex session) const {
   constexpr std::uint64_t longest_message = 65535;
-  return !conditions_.is_usable(session) ||
+  return !conditions_.is_usable(session) || conditions_.is_lossy(session) ||
          std::ranges::any_of(conditions_.rate_limits(), [&](const auto& limit) {
            return limit.first.first == session && limit.second * hold_seconds_ < longest_message;
          });
@@ -161,8 +162,9 @@ std::uint64_t& SessionAudit::suspicions_at(RouterIndex end, SessionIndex session
 
 void SessionAudit::review_suspicions(RouterIndex router, SessionIndex session,
                                      const SessionStatus& status, Review& review) {
-  // A silence that has just ended may still be noticed: BFD takes a second, and TCP two.
-  constexpr double aftermath = 3;
+  // A silence that has just ended may still be noticed: BFD takes a second, and TCP two
+  // and three round trips.
+  const double aftermath = 3 + std::chrono::duration<double>{6 * scenario_.delays[session]}.count();
   const std::uint64_t before = std::exchange(suspicions_at(router, session), status.suspicions);
   if (is_disturbed(session) || status.last_suspect < entries_[session].disturbed_until + aftermath)
     return;

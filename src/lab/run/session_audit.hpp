@@ -44,7 +44,7 @@ class SessionAudit {
     std::array<std::uint64_t, 2> suspicions{};
     UnixTime silent_since = 0;     // 0 if the disturbance is more than a silence
     UnixTime disturbed_until = 0;  // when the last disturbance ended
-    bool is_choked = false;        // as of its last `slow`
+    bool is_choked = false;        // as of its last `slow` or `lossy`
   };
 
   [[nodiscard]] static bool explain(const Excuses& excuses, std::uint64_t resets,

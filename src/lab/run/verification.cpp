@@ -24,6 +24,9 @@ Verification::Verification(Exchange& exchange, UnixTime since, bool awaits_expir
     usable_sessions_.push_back(std::ranges::count_if(router.links, [&](const Link& link) {
       return exchange.conditions().is_usable(link.session);
     }));
+    lossy_sessions_.push_back(std::ranges::count_if(router.links, [&](const Link& link) {
+      return exchange.conditions().is_lossy(link.session);
+    }));
   }
   for (const auto& [router, feeder] : exchange.fleet().setup().feeders) ++usable_sessions_[router];
 }
@@ -34,10 +37,12 @@ bool Verification::looks_final(RouterIndex router) const {
   // Without a count of routes, only a longer silence suggests the end.
   const double silence = view.status.routes ? 0 : 1;
   const bool may_be_suspect = !awaits_expiry_ || !has_seen_right_tables_;
+  const std::size_t in_use = view.status.established - view.status.suspect;
+  const std::size_t lossy = lossy_sessions_[router];
   return view.has_settled && view.asked > std::max(since_, view.active) + silence &&
-         view.status.established == usable_sessions_[router] + view.status.suspect &&
-         (may_be_suspect || view.status.suspect == 0) &&
-         (!oracle_ || !view.status.routes || view.status.routes == oracle_->route_count(router));
+         in_use <= usable_sessions_[router] && in_use + lossy >= usable_sessions_[router] &&
+         (may_be_suspect || view.status.suspect <= lossy) &&
+         (!oracle_ || latitude_ || !view.status.routes || view.status.routes == oracle_->route_count(router));
 }
 
 bool Verification::looks_final() const {
@@ -86,6 +91,7 @@ void Verification::solve() {
   exchange_.meanwhile([&] {
     oracle_.emplace(exchange_.conditions(), exchange_.fleet().routers());
     digests_.emplace(*oracle_);
+    if (exchange_.conditions().has_lossy_links()) latitude_.emplace(*oracle_);
   });
 }
 
@@ -111,7 +117,8 @@ bool Verification::round(UnixTime deadline) {
   has_seen_right_tables_ =
       std::ranges::all_of(routers_, [&](RouterIndex router) { return is_right(router); });
   if (!has_seen_right_tables_ || !session_findings().empty()) return false;
-  if (exchange_.network().forwards()) {
+  // While a link is lossy, a probe may rightly be lost or take another way.
+  if (exchange_.network().forwards() && !latitude_) {
     std::vector<RouterIndex> kestrels = routers_;
     std::erase_if(kestrels, [&](auto router) { return exchange_.fleet().make(router).name() == "bird"; });
     exchange_.meanwhile([&] { forwarding_ = exchange_.network().check_forwarding(*oracle_, kestrels); });
@@ -129,14 +136,15 @@ void Verification::read_table(RouterIndex router, UnixTime deadline) {
     result.routes = oracle_->route_count(router);
     if (digest == digests_->expected(router)) return;
 
-    if (routes_compared_.fetch_add(scenario_.prefixes.size()) >= most_routes_compared) {
+    // With a lossy link, a table that differs may still be right.
+    if (!latitude_ && routes_compared_.fetch_add(scenario_.prefixes.size()) >= most_routes_compared) {
       PathCheck check{rules_, scenario_, router};
       make.read_table(router, [&](const AlikeRoutes& routes) { check.add(routes); });
       result.findings = check.findings();
       result.findings.note(Flaw::wrong_table, scenario_.routers[router].name + "'s digest differs");
       return;
     }
-    TableCheck check{*oracle_, rules_, router};
+    TableCheck check{*oracle_, rules_, router, latitude_ ? &*latitude_ : nullptr};
     make.read_table(router, [&](const AlikeRoutes& routes) { check.add(routes); });
     result.findings = check.finish();
     result.routes = check.routes_seen();
@@ -173,6 +181,7 @@ std::string_view Verification::fault_of(const SessionStatus& status, const Link&
   if (!exchange_.conditions().is_usable(link.session)) {
     return status.established && (awaits_expiry_ || !status.suspect) ? "is still up" : "";
   }
+  if (exchange_.conditions().is_lossy(link.session)) return "";
   if (!status.established) return "is down";
   if (status.suspect) return "is suspect";
   const Fleet& fleet = exchange_.fleet();

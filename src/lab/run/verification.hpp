@@ -58,9 +58,11 @@ class Verification {
   bool has_seen_right_tables_ = false;
   std::optional<Oracle> oracle_;
   std::optional<TableDigests> digests_;
+  std::optional<Latitude> latitude_;  // while a link is lossy
   PathRules rules_;
   std::vector<RouterIndex> routers_;
   std::vector<std::size_t> usable_sessions_;  // of each router
+  std::vector<std::size_t> lossy_sessions_;  // of those
   std::vector<Result> results_;
   std::atomic<std::size_t> routes_compared_ = 0;  // one by one, in this round
   Findings forbidden_;
