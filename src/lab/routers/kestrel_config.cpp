@@ -91,7 +91,7 @@ std::string kestrel_config(const Setup& setup, RouterIndex router,
   if (const auto port = setup.network.bfd_port(router); port != 0) {
     text += fmt::format("bfd_port = {}\n", port);
   }
-  if (setup.plain) text += "route_groups = false\n";
+  if (setup.plain || own.is_plain) text += "route_groups = false\n";
   return text + neighbors + policies(own) + (setup.network.forwards() ? "\n[fib]\n" : "");
 }
 

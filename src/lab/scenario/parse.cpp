@@ -15,7 +15,8 @@ bool is_name_letter(char letter) {
 }
 
 void add_router(const Line& line, Scenario& scenario, Names& names) {
-  line.expect("NAME ASN");
+  const bool is_plain = line.words.size() == 3 && boost::iequals(line.words[2], "plain");
+  if (!is_plain && line.words.size() != 2) line.fail("expected NAME ASN [plain]");
   const std::string name{line.words[0]};
   if (name.size() > max_name_length || name.starts_with('-') ||
       !std::ranges::all_of(name, is_name_letter)) {
@@ -29,7 +30,7 @@ void add_router(const Line& line, Scenario& scenario, Names& names) {
   const auto [member, is_new] = names.members.emplace(asn, scenario.members.size());
   if (is_new) scenario.members.push_back({.asn = asn});
   scenario.members[member->second].routers.push_back(index);
-  scenario.routers.push_back({.name = name, .asn = asn, .member = member->second});
+  scenario.routers.push_back({.name = name, .asn = asn, .member = member->second, .is_plain = is_plain});
 }
 
 // What B is to A, and what A is to B.

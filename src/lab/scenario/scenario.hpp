@@ -59,6 +59,7 @@ struct Router {
   std::string name;
   Asn asn{};
   MemberIndex member = 0;
+  bool is_plain = false;  // it speaks only standard BGP
   std::vector<Link> links;
   // The policies on its sessions with other members.
   std::vector<Community> tags;
