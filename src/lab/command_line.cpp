@@ -65,6 +65,8 @@ void describe(CLI::App& command, Recipe& recipe) {
                   "An MRT file of UPDATEs, whose table is hung behind the members")
       ->check(CLI::ExistingFile)
       ->excludes("--prefixes", "--set-size", "--heavy-tail", "--ipv6", "--multi-origin");
+  command.add_flag("--from-provider", recipe.from_provider,
+ "Nine tenths of the table come from a provider, in standard BGP");
   command.add_option("--cut", recipe.cuts, "What is cut and restored, in turn")
       ->delimiter(',')
       ->allow_extra_args(false)

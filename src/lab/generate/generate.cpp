@@ -13,7 +13,9 @@ ScenarioText generate(const Recipe& recipe) {
     text.prefixes = generate_real_prefixes(recipe, random, topology);
     text.policies = generate_policies(random, topology);
   }
+  const std::string provided = recipe.from_provider ? take_providers_share(text.prefixes) : "";
   text.events = generate_events(recipe, random, parse_scenario(text));
+  if (recipe.from_provider) add_provider(topology, provided, text);
   return text;
 }
 

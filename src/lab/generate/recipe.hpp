@@ -32,6 +32,7 @@ struct Recipe {
   double ipv6_share = 0;
   double multi_origin_share = 0;
   std::filesystem::path real_table;  // an MRT file, in place of those five
+  bool from_provider = false;
 
   std::vector<Victim> cuts{Victim::small};
   std::uint32_t rounds = 1;
