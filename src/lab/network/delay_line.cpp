@@ -1,5 +1,7 @@
 #include "lab/network/delay_line.hpp"
 
+#include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -10,12 +12,14 @@
 #include <thread>
 
 #include "lab/support/parallel.hpp"
+#include "shell/io/system_error.hpp"
 
 namespace kestrel::lab {
 namespace {
 
 constexpr std::size_t sessions_per_carrier = 100;
 constexpr std::size_t frames_per_send = 32;
+constexpr Duration least_slack = std::chrono::microseconds{50};
 constexpr Duration longest_nap = Milliseconds{100};  // before a look at whether to stop
 
 // Lateness is counted in classes that grow from a microsecond.
@@ -28,25 +32,42 @@ std::size_t class_of_lateness(Duration lateness) {
   return std::min(static_cast<std::size_t>(steps), lateness_classes - 1);
 }
 
+// The usable cores, dealt out in turn. Left alone, Linux puts all carriers on one core of a busy host.
+std::vector<cpu_set_t> deal_cores(std::size_t hands) {
+  cpu_set_t usable;
+  checked(sched_getaffinity(0, sizeof(usable), &usable), "sched_getaffinity");
+  std::vector<cpu_set_t> dealt(hands);
+  for (std::size_t core = 0, turn = 0; core < CPU_SETSIZE; ++core) {
+    if (!CPU_ISSET(core, &usable)) continue;
+    CPU_SET(core, &dealt[turn % hands]);
+    ++turn;
+  }
+  return dealt;
+}
+
 }  // namespace
 
 // One thread, with its share of the flows.
 class DelayLine::Carrier {
  public:
-  Carrier(const DelayLine& line, unsigned entry)
+  Carrier(const DelayLine& line, unsigned entry, const cpu_set_t& cores)
       : line_{line},
         ring_{entry},
         last_due_(line.scenario_.ways()),
-        thread_{[this](const std::stop_token& stop) { run(stop); }} {}
+        thread_{[this, cores](const std::stop_token& stop) { run(cores, stop); }} {}
 
   void stop() { thread_.request_stop(); }
   [[nodiscard]] std::uint64_t take_overflows() const { return ring_.take_overflows(); }
   [[nodiscard]] std::uint64_t sent_in(std::size_t lateness) const { return sent_.at(lateness); }
 
  private:
-  void run(const std::stop_token& stop) {
-    // Busy daemons must not make the links longer. Without the privilege, it does without.
+  void run(const cpu_set_t& cores, const std::stop_token& stop) {
+    sched_setaffinity(0, sizeof(cores), &cores);
+    // Busy daemons must not make the links longer. Without this privilege, the fleet gives way.
     setpriority(PRIO_PROCESS, 0, -20);
+    // Each waking interrupts a daemon, so frames that are due close together leave together.
+    prctl(PR_SET_TIMERSLACK,
+          std::chrono::nanoseconds{std::max(least_slack, line_.shortest_delay_ / 50)}.count());
     while (!stop.stop_requested()) {
       ring_.receive([this](const PacketRing::Arrival& arrival) { take(arrival); });
       const Duration wait = held_.empty() ? longest_nap : held_.begin()->first - Clock::now();
@@ -102,7 +123,9 @@ DelayLine::DelayLine(const Scenario& scenario, unsigned entry, Classifier classi
     shortest_delay_ = std::min(shortest_delay_, scenario.delays[session]);
   }
   const auto wanted = std::min<std::size_t>(usable_cores(), 1 + sessions / sessions_per_carrier);
-  while (carriers_.size() < wanted) carriers_.push_back(std::make_unique<Carrier>(*this, entry));
+  for (const cpu_set_t& cores : deal_cores(wanted)) {
+ carriers_.push_back(std::make_unique<Carrier>(*this, entry, cores));
+}
 }
 
 DelayLine::~DelayLine() {

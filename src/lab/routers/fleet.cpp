@@ -1,5 +1,6 @@
 #include "lab/routers/fleet.hpp"
 
+#include <sys/resource.h>
 #include <sys/un.h>
 
 #include <algorithm>
@@ -28,6 +29,15 @@ int niceness_for(std::size_t sessions) {
   const double ratio = hub_sessions / std::clamp(static_cast<double>(sessions), 3.0, hub_sessions);
   constexpr double strength = 0.6;  // any steeper, and small routers starve instead
   return static_cast<int>(std::lround(strength * std::log(ratio) / std::log(share_per_step)));
+}
+
+// An unprivileged lab cannot raise the delay line above a crowd of daemons, so it lowers those, by
+// as much as leaves room for their shares.
+constexpr int giving_way = 12;
+
+bool must_give_way(const Scenario& scenario, std::size_t daemons_per_core) {
+  constexpr std::size_t few = 20;
+  return scenario.has_impaired_links() && daemons_per_core > few && getpriority(PRIO_PROCESS, 0) >= 0;
 }
 
 }  // namespace
@@ -59,6 +69,7 @@ Fleet::Fleet(const Setup& setup, const Conditions& conditions, const FleetChoice
     }
   }
   require_memory();
+  if (must_give_way(setup.scenario, routers_.size() / cores_)) least_niceness_ = giving_way;
   for (const RouterIndex router : routers_) {
     if (setup.file(router, ".sock").native().size() >= sizeof(sockaddr_un::sun_path)) {
       refuse("{} is too long for a socket; choose a shorter --work-dir",
@@ -124,8 +135,10 @@ void Fleet::launch_stopped() {
 void Fleet::start(RouterIndex router) {
   processes_[router].emplace(make(router).command(router), setup_.file(router, ".log"),
                              setup_.network.namespace_of(router));
-  if (has_equal_shares_ || routers_.size() < crowd) return;
-  processes_[router]->lower_priority(niceness_for(setup_.scenario.routers[router].links.size()));
+  const bool by_sessions = !has_equal_shares_ && routers_.size() >= crowd;
+  const int niceness = least_niceness_ +
+      (by_sessions ? niceness_for(setup_.scenario.routers[router].links.size()) : 0);
+  if (niceness > 0) processes_[router]->lower_priority(niceness);
 }
 
 void Fleet::kill(RouterIndex router) {

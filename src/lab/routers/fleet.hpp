@@ -70,6 +70,7 @@ class Fleet {
   HostIndex host_;
   unsigned cores_ = usable_cores();
   bool has_equal_shares_;
+  int least_niceness_ = 0;
   std::unique_ptr<Make> kestrel_;
   std::unique_ptr<Make> other_kestrel_;
   std::unique_ptr<Make> bird_;
