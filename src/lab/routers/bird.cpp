@@ -111,6 +111,9 @@ class Bird : public Make {
   [[nodiscard]] std::uint64_t least_memory() const override {
     return 500'000 + 200 * setup_.scenario.prefixes.size();
   }
+  [[nodiscard]] std::uint64_t usual_memory() const override {
+    return 1'500'000 + 540 * setup_.scenario.prefixes.size();
+  }
 
   [[nodiscard]] std::string config(RouterIndex router,
                                    const std::string& originations) const override {

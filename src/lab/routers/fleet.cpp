@@ -9,8 +9,10 @@
 #include <future>
 #include <latch>
 
+#include "lab/routers/capacity.hpp"
 #include "lab/support/refusal.hpp"
 #include "lab/support/text.hpp"
+#include "shell/io/memory.hpp"
 
 namespace kestrel::lab {
 namespace {
@@ -69,6 +71,7 @@ Fleet::Fleet(const Setup& setup, const Conditions& conditions, const FleetChoice
     }
   }
   require_memory();
+  warn_of_overload();
   if (must_give_way(setup.scenario, routers_.size() / cores_)) least_niceness_ = giving_way;
   for (const RouterIndex router : routers_) {
     if (setup.file(router, ".sock").native().size() >= sizeof(sockaddr_un::sun_path)) {
@@ -183,6 +186,16 @@ void Fleet::require_all_alive() {
            make(router).name(), *ending, fmt::join(last, "\n"));
   }
   follow_upgrades();
+}
+
+void Fleet::warn_of_overload() const {
+  Demand demand{.daemons = routers_.size()};
+  for (const RouterIndex router : routers_) demand.memory += make(router).usual_memory();
+  read_memory_limits();  // such as a container's
+  const auto memory = std::min<std::uint64_t>(available_memory(), memory_limit());
+  for (const std::string& warning : overload_warnings(demand, cores_, memory)) {
+    fmt::print(stderr, "warning: {}\n", warning);
+  }
 }
 
 void Fleet::require_memory() const {

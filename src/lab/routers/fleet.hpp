@@ -63,6 +63,7 @@ class Fleet {
 
  private:
   void require_memory() const;
+  void warn_of_overload() const;
   void follow_upgrades();
 
   const Setup& setup_;

@@ -106,6 +106,9 @@ class Kestrel : public Make {
   [[nodiscard]] std::uint64_t least_memory() const override {
     return 500'000 + 8 * setup_.scenario.prefixes.size();
   }
+  [[nodiscard]] std::uint64_t usual_memory() const override {
+    return 2'000'000 + 21 * setup_.scenario.prefixes.size();
+  }
   [[nodiscard]] bool runs_bfd_unasked() const override { return true; }
   [[nodiscard]] bool keeps_history() const override { return true; }
 

@@ -88,6 +88,8 @@ class Make {
   [[nodiscard]] virtual std::string name() const = 0;
   // The least memory that one daemon can be expected to need.
   [[nodiscard]] virtual std::uint64_t least_memory() const = 0;
+  // What it takes in a generated mesh, with a realistic table.
+  [[nodiscard]] virtual std::uint64_t usual_memory() const = 0;
   [[nodiscard]] virtual bool runs_bfd_unasked() const { return false; }
 
   // `originations` is the name of a file in the same folder, which the member's routers share.
