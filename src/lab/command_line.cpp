@@ -66,7 +66,7 @@ void describe(CLI::App& command, Recipe& recipe) {
       ->check(CLI::ExistingFile)
       ->excludes("--prefixes", "--set-size", "--heavy-tail", "--ipv6", "--multi-origin");
   command.add_flag("--from-provider", recipe.from_provider,
- "Nine tenths of the table come from a provider, in standard BGP");
+                   "Nine tenths of the table come from a provider, in standard BGP");
   command.add_option("--cut", recipe.cuts, "What is cut and restored, in turn")
       ->delimiter(',')
       ->allow_extra_args(false)
@@ -124,7 +124,7 @@ void describe(CLI::App& command, RunOptions& options) {
           ->needs(other));
   command.add_option("--bird-program", options.fleet.bird, "The BIRD to run");
   command.add_option("--bird", options.fleet.bird_share, "The share of routers on BIRD")
-          ->check(CLI::Range(0.0, 1.0));
+      ->check(CLI::Range(0.0, 1.0));
   auto* delay = command
                     .add_option("--link-delay", options.link_delay_ms,
                                 "Milliseconds each way, on every session that states no delay")

@@ -4,7 +4,8 @@
 
 namespace kestrel::lab {
 
-TableCheck::TableCheck(const Oracle& oracle, const PathRules& rules, RouterIndex router, const Latitude* latitude)
+TableCheck::TableCheck(const Oracle& oracle, const PathRules& rules, RouterIndex router,
+                       const Latitude* latitude)
     : oracle_{oracle},
       rules_{rules},
       latitude_{latitude},
@@ -36,7 +37,8 @@ void TableCheck::add(const Prefix& prefix, const AlikeRoutes& routes) {
   if (!verdict_ || verdict_->origins != origins || verdict_->tail != tail) {
     verdict_ = {origins, tail,
                 (expected == routes.neighbor &&
-                    std::ranges::equal(routes.path, expected_path(origins, tail))) || is_tolerated(origins, tail, routes)};
+                 std::ranges::equal(routes.path, expected_path(origins, tail))) ||
+                    is_tolerated(origins, tail, routes)};
   }
   if (!is_repeat && verdict_->is_right) return;
   if (!flaw_) flaw_ = rules_.diagnose(router_, routes);
@@ -48,7 +50,8 @@ void TableCheck::add(const Prefix& prefix, const AlikeRoutes& routes) {
 }
 
 // It need not be the best, but must be a lawful way to the prefix.
-bool TableCheck::is_tolerated(OriginClass origins, TailIndex tail, const AlikeRoutes& routes) const {
+bool TableCheck::is_tolerated(OriginClass origins, TailIndex tail,
+                              const AlikeRoutes& routes) const {
   return latitude_ != nullptr && latitude_->concerns(origins) &&
          latitude_->leads_to(origins, tail, router_, routes.path) &&
          rules_.diagnose(router_, routes) == Flaw::wrong_best_path;

@@ -12,7 +12,7 @@ class TableCheck {
  public:
   // `latitude` is null unless a link is lossy.
   TableCheck(const Oracle& oracle, const PathRules& rules, RouterIndex router,
- const Latitude* latitude = nullptr);
+             const Latitude* latitude = nullptr);
 
   void add(const AlikeRoutes& routes);
   // Call once, after the whole table.
@@ -27,7 +27,8 @@ class TableCheck {
   };
 
   void add(const Prefix& prefix, const AlikeRoutes& routes);
-  [[nodiscard]] bool is_tolerated(OriginClass origins, TailIndex tail, const AlikeRoutes& routes) const;
+  [[nodiscard]] bool is_tolerated(OriginClass origins, TailIndex tail,
+                                  const AlikeRoutes& routes) const;
   [[nodiscard]] std::vector<Asn> expected_path(OriginClass origins, TailIndex tail) const;
   [[nodiscard]] std::string describe_expected(OriginClass origins, TailIndex tail) const;
 

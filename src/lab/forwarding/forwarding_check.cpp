@@ -30,7 +30,8 @@ std::uint64_t ipv4_header_errors() {
 
 }  // namespace
 
-ForwardingResult ForwardingCheck::run(const Oracle& oracle, const std::vector<RouterIndex>& kestrels) {
+ForwardingResult ForwardingCheck::run(const Oracle& oracle,
+                                      const std::vector<RouterIndex>& kestrels) {
   ForwardingResult result;
   for (const RouterIndex router : kestrels) {
     namespaces_[router].within(

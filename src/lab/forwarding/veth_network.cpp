@@ -75,9 +75,10 @@ void VethNetwork::start_delay_line() {
   for (WayIndex way = 0; way < scenario_.ways(); ++way) {
     if (!scenario_.is_impaired[session_of(way)]) continue;
     const CableEnd end{way};
-    commands += fmt::format("link add name {} index {} up type veth peer {} gso_max_segs 1 netns {}\n",
-                            end.inner_name(), end.interface(), describe_end(end),
-                            namespaces_[scenario_.sender_of(way)].path());
+    commands +=
+        fmt::format("link add name {} index {} up type veth peer {} gso_max_segs 1 netns {}\n",
+                    end.inner_name(), end.interface(), describe_end(end),
+                    namespaces_[scenario_.sender_of(way)].path());
   }
   run_iproute("ip", commands, folder_);
   line_.emplace(scenario_, 0, [this](Bytes frame) -> std::optional<DelayLine::Passage> {

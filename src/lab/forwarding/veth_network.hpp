@@ -27,7 +27,10 @@ class VethNetwork : public Network {
 
   [[nodiscard]] bool forwards() const override { return true; }
   void router_killed(RouterIndex router) override;
-  ForwardingResult check_forwarding(const Oracle& oracle, const std::vector<RouterIndex>& kestrels) override { return check_->run(oracle, kestrels); }
+  ForwardingResult check_forwarding(const Oracle& oracle,
+                                    const std::vector<RouterIndex>& kestrels) override {
+    return check_->run(oracle, kestrels);
+  }
 
  private:
   void start_delay_line();

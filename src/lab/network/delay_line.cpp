@@ -32,7 +32,8 @@ std::size_t class_of_lateness(Duration lateness) {
   return std::min(static_cast<std::size_t>(steps), lateness_classes - 1);
 }
 
-// The usable cores, dealt out in turn. Left alone, Linux puts all carriers on one core of a busy host.
+// The usable cores, dealt out in turn. Left alone, Linux puts all carriers on one core of a busy
+// host.
 std::vector<cpu_set_t> deal_cores(std::size_t hands) {
   cpu_set_t usable;
   checked(sched_getaffinity(0, sizeof(usable), &usable), "sched_getaffinity");
@@ -90,8 +91,8 @@ class DelayLine::Carrier {
     // No frame overtakes another, whatever the clock did.
     Instant& due = last_due_[passage->way];
     due = std::max(due, arrival.at + line_.scenario_.delays[session]);
-    held_.emplace(due, PacketRing::Departure{passage->exit,
-                                             {arrival.packet.begin(), arrival.packet.end()}});
+    held_.emplace(
+        due, PacketRing::Departure{passage->exit, {arrival.packet.begin(), arrival.packet.end()}});
   }
 
   void send_due() {
@@ -124,8 +125,8 @@ DelayLine::DelayLine(const Scenario& scenario, unsigned entry, Classifier classi
   }
   const auto wanted = std::min<std::size_t>(usable_cores(), 1 + sessions / sessions_per_carrier);
   for (const cpu_set_t& cores : deal_cores(wanted)) {
- carriers_.push_back(std::make_unique<Carrier>(*this, entry, cores));
-}
+    carriers_.push_back(std::make_unique<Carrier>(*this, entry, cores));
+  }
 }
 
 DelayLine::~DelayLine() {

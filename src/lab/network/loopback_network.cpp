@@ -33,10 +33,8 @@ void require_descriptors(std::size_t count) {
 }  // namespace
 
 LoopbackNetwork::LoopbackNetwork(const Scenario& scenario, std::string table,
- const std::filesystem::path& folder)
-    : scenario_{scenario},
-      table_{std::move(table)},
-      relayed_(scenario.sessions.size()) {
+                                 const std::filesystem::path& folder)
+    : scenario_{scenario}, table_{std::move(table)}, relayed_(scenario.sessions.size()) {
   if (scenario.has_impaired_links()) start_delay_line(folder);
   for (const Event& event : scenario.events) {
     if (event.verb == Verb::slow) relayed_[event.session] = true;
@@ -123,8 +121,8 @@ void LoopbackNetwork::silence(const Ways& ways, bool silent) {
     }})",
                               table_));
   }
-  firewall_.run(
-      fmt::format("{} element ip {} silent {{ {} }}", silent ? "add" : "delete", table_, elements_of(ways)));
+  firewall_.run(fmt::format("{} element ip {} silent {{ {} }}", silent ? "add" : "delete", table_,
+                            elements_of(ways)));
 }
 
 UnixTime LoopbackNetwork::reset(const Sessions& sessions) {

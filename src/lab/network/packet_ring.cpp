@@ -36,9 +36,8 @@ PacketRing::PacketRing(unsigned interface)
   require_option(socket, SOL_PACKET, PACKET_VERSION, int{TPACKET_V2});
   require_option(socket, SOL_PACKET, PACKET_VNET_HDR, 1);
   require_option(socket, SOL_PACKET, PACKET_QDISC_BYPASS, 1);  // so no ring hears what one sends
-  require_option(
-      socket, SOL_PACKET, PACKET_RX_RING,
-      tpacket_req{ring_block_size, ring_size / ring_block_size, slot_size, slot_count});
+  require_option(socket, SOL_PACKET, PACKET_RX_RING,
+                 tpacket_req{ring_block_size, ring_size / ring_block_size, slot_size, slot_count});
   void* slots = mmap(nullptr, ring_size, PROT_READ | PROT_WRITE, MAP_SHARED, socket, 0);
   if (slots == MAP_FAILED) throw_errno("mapping a packet socket's ring");
   slots_.reset(static_cast<std::uint8_t*>(slots));
@@ -47,7 +46,7 @@ PacketRing::PacketRing(unsigned interface)
                             .sll_ifindex = static_cast<int>(interface)};
   checked(bind(socket, reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
           "binding a packet socket");
-  require_option(socket, SOL_PACKET, PACKET_FANOUT, int{PACKET_FANOUT_HASH << 16});
+  require_option(socket, SOL_PACKET, PACKET_FANOUT, PACKET_FANOUT_HASH << 16);
 }
 
 void PacketRing::wait(Duration longest) const {

@@ -132,10 +132,8 @@ class Worker {
     if (!begin_connect(callee, onward)) return;
 
     const auto connection = connections_.emplace(connections_.end());
-    connection->flows.emplace_back(caller.get(), callee.get(),
-                                   rates.at({source, target}));
-    connection->flows.emplace_back(callee.get(), caller.get(),
-                                   rates.at({target, source}));
+    connection->flows.emplace_back(caller.get(), callee.get(), rates.at({source, target}));
+    connection->flows.emplace_back(callee.get(), caller.get(), rates.at({target, source}));
     for (const int socket : {caller.get(), callee.get()}) {
       connection->watches.emplace_back(loop_, socket, EPOLLIN | EPOLLOUT | EPOLLET,
                                        [this, connection](std::uint32_t) { pump(connection); });

@@ -38,8 +38,8 @@ filter to_inside {
 )";
 
 // A kernel protocol that exports nothing still counts the changes of best route that it is offered.
-// A table can have only one, so the one that fills the kernel's main table counts too. It leaves out
-// the member's own prefixes, which the host has already.
+// A table can have only one, so the one that fills the kernel's main table counts too. It leaves
+// out the member's own prefixes, which the host has already.
 constexpr int main_kernel_table = 254;
 
 std::string counter(std::string_view name, int version, std::string_view table, int kernel_table) {
@@ -57,7 +57,8 @@ std::string counters(const Setup& setup, Family family) {
   for (const Prefix& prefix : setup.churning) {
     if (prefix.family() == family) churning.push_back(to_string(prefix));
   }
-  std::string text = counter("all", version, "master", setup.network.forwards() ? main_kernel_table : 100);
+  std::string text =
+      counter("all", version, "master", setup.network.forwards() ? main_kernel_table : 100);
   if (churning.empty()) return text;
   return text +
          fmt::format(
@@ -146,8 +147,8 @@ protocol bgp n{0} from session {{
                      link.neighbor, to_string(wire.listen.address), wire.listen.port,
                      to_string(wire.dial.address), wire.dial.port, asn, role(link.relationship),
                      filters(setup.scenario.routers[router], link.relationship, asn),
- has_cable ? "" : "igp table igp4;",
- has_cable ? "" : "extended next hop on; igp table igp4; igp table igp6;");
+                     has_cable ? "" : "igp table igp4;",
+                     has_cable ? "" : "extended next hop on; igp table igp4; igp table igp6;");
 }
 
 }  // namespace
@@ -165,7 +166,8 @@ std::string bird_config(const Setup& setup, RouterIndex router, const std::strin
   const std::string_view reach = has_cables ? "direct" : "multihop";
   if (setup.bfd) {
     text += fmt::format(
-        "protocol bfd {{ strict bind yes; accept ipv4 {}; {} {{ interval 300 ms; multiplier 3; }}; }}\n",
+        "protocol bfd {{ strict bind yes; accept ipv4 {}; {} {{ interval 300 ms; multiplier 3; }}; "
+        "}}\n",
         reach, has_cables ? "interface \"*\"" : "multihop");
   }
   text += fmt::format(R"(

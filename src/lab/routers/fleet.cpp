@@ -39,7 +39,8 @@ constexpr int giving_way = 12;
 
 bool must_give_way(const Scenario& scenario, std::size_t daemons_per_core) {
   constexpr std::size_t few = 20;
-  return scenario.has_impaired_links() && daemons_per_core > few && getpriority(PRIO_PROCESS, 0) >= 0;
+  return scenario.has_impaired_links() && daemons_per_core > few &&
+         getpriority(PRIO_PROCESS, 0) >= 0;
 }
 
 }  // namespace
@@ -139,7 +140,8 @@ void Fleet::start(RouterIndex router) {
   processes_[router].emplace(make(router).command(router), setup_.file(router, ".log"),
                              setup_.network.namespace_of(router));
   const bool by_sessions = !has_equal_shares_ && routers_.size() >= crowd;
-  const int niceness = least_niceness_ +
+  const int niceness =
+      least_niceness_ +
       (by_sessions ? niceness_for(setup_.scenario.routers[router].links.size()) : 0);
   if (niceness > 0) processes_[router]->lower_priority(niceness);
 }

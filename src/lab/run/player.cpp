@@ -265,7 +265,8 @@ void Player::report_punctuality() {
   DelayLine* line = exchange_.network().delay_line();
   if (line == nullptr) return;
   const Punctuality links = line->punctuality();
-  say(fmt::format("the links carried {} packets: half at most {:.2f} ms late, 99% {:.2f} ms, all "
+  say(
+      fmt::format("the links carried {} packets: half at most {:.2f} ms late, 99% {:.2f} ms, all "
                   "{:.2f} ms",
                   format_count(links.packets), 1000 * links.median, 1000 * links.slowest_percent,
                   1000 * links.slowest));

@@ -56,7 +56,8 @@ void stay_up(Exchange& exchange, const std::filesystem::path& folder) {
 }  // namespace
 
 void run(const RunOptions& options, const std::function<void(const Record&)>& report) {
-  const Scenario scenario = parse_scenario(ScenarioText::read(options.scenario), options.link_delay_ms);
+  const Scenario scenario =
+      parse_scenario(ScenarioText::read(options.scenario), options.link_delay_ms);
   check_hosts(scenario, options);
   if (options.forwarding && scenario.tails.size() > 1)
     refuse("prefixes: --forwarding takes no paths");

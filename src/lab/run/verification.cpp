@@ -42,7 +42,8 @@ bool Verification::looks_final(RouterIndex router) const {
   return view.has_settled && view.asked > std::max(since_, view.active) + silence &&
          in_use <= usable_sessions_[router] && in_use + lossy >= usable_sessions_[router] &&
          (may_be_suspect || view.status.suspect <= lossy) &&
-         (!oracle_ || latitude_ || !view.status.routes || view.status.routes == oracle_->route_count(router));
+         (!oracle_ || latitude_ || !view.status.routes ||
+          view.status.routes == oracle_->route_count(router));
 }
 
 bool Verification::looks_final() const {
@@ -120,8 +121,10 @@ bool Verification::round(UnixTime deadline) {
   // While a link is lossy, a probe may rightly be lost or take another way.
   if (exchange_.network().forwards() && !latitude_) {
     std::vector<RouterIndex> kestrels = routers_;
-    std::erase_if(kestrels, [&](auto router) { return exchange_.fleet().make(router).name() == "bird"; });
-    exchange_.meanwhile([&] { forwarding_ = exchange_.network().check_forwarding(*oracle_, kestrels); });
+    std::erase_if(kestrels,
+                  [&](auto router) { return exchange_.fleet().make(router).name() == "bird"; });
+    exchange_.meanwhile(
+        [&] { forwarding_ = exchange_.network().check_forwarding(*oracle_, kestrels); });
   }
   return forwarding_.findings.empty();
 }
@@ -137,7 +140,8 @@ void Verification::read_table(RouterIndex router, UnixTime deadline) {
     if (digest == digests_->expected(router)) return;
 
     // With a lossy link, a table that differs may still be right.
-    if (!latitude_ && routes_compared_.fetch_add(scenario_.prefixes.size()) >= most_routes_compared) {
+    if (!latitude_ &&
+        routes_compared_.fetch_add(scenario_.prefixes.size()) >= most_routes_compared) {
       PathCheck check{rules_, scenario_, router};
       make.read_table(router, [&](const AlikeRoutes& routes) { check.add(routes); });
       result.findings = check.findings();

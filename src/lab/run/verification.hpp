@@ -62,7 +62,7 @@ class Verification {
   PathRules rules_;
   std::vector<RouterIndex> routers_;
   std::vector<std::size_t> usable_sessions_;  // of each router
-  std::vector<std::size_t> lossy_sessions_;  // of those
+  std::vector<std::size_t> lossy_sessions_;   // of those
   std::vector<Result> results_;
   std::atomic<std::size_t> routes_compared_ = 0;  // one by one, in this round
   Findings forbidden_;

@@ -176,7 +176,8 @@ void WithdrawalWatch::ban_at_neighbors(RouterIndex end, Asn lost, Bans& bans) co
   for (const Link& link : router.links) {
     // The withdrawal may be under way.
     const Conditions& conditions = exchange_.conditions();
-    if (conditions.rate_limits().contains({link.session, end}) || conditions.is_lossy(link.session)) continue;
+    if (conditions.rate_limits().contains({link.session, end}) || conditions.is_lossy(link.session))
+      continue;
     bans[link.neighbor].push_back({router_id(end), link.relationship == Relationship::internal
                                                        ? std::vector{lost}
                                                        : std::vector{router.asn, lost}});

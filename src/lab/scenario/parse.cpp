@@ -30,7 +30,8 @@ void add_router(const Line& line, Scenario& scenario, Names& names) {
   const auto [member, is_new] = names.members.emplace(asn, scenario.members.size());
   if (is_new) scenario.members.push_back({.asn = asn});
   scenario.members[member->second].routers.push_back(index);
-  scenario.routers.push_back({.name = name, .asn = asn, .member = member->second, .is_plain = is_plain});
+  scenario.routers.push_back(
+      {.name = name, .asn = asn, .member = member->second, .is_plain = is_plain});
 }
 
 // What B is to A, and what A is to B.

@@ -150,9 +150,9 @@ struct Scenario {
   std::vector<Router> routers;
   std::vector<Member> members;
   std::vector<Session> sessions;
-  std::vector<Duration> delays;  // by session, each way
+  std::vector<Duration> delays;   // by session, each way
   std::vector<bool> is_impaired;  // by session: it has a delay, or an event makes it lossy
-  std::vector<Prefix> prefixes;  // distinct
+  std::vector<Prefix> prefixes;   // distinct
   boost::unordered_flat_map<Prefix, PrefixIndex, PrefixHash> prefix_indexes;
   std::vector<Origination> originations;
   std::vector<std::vector<Asn>> tails{{}};  // distinct; the first is empty
