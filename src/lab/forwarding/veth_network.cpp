@@ -82,10 +82,13 @@ void VethNetwork::start_delay_line() {
   }
   run_iproute("ip", commands, folder_);
   line_.emplace(scenario_, 0, [this](Bytes frame) -> std::optional<DelayLine::Passage> {
-    constexpr std::size_t number_at = 6 + 2;
-    const WayIndex way = load_big_u32(&frame[number_at]);
-    if (way >= scenario_.ways()) return std::nullopt;
-    return DelayLine::Passage{way, CableEnd{way}.other().interface()};
+    const Bytes source = frame.subspan(6, 6);
+    const WayIndex way = load_big_u32(&source[2]);
+    const CableEnd end{way};
+    if (way >= scenario_.ways() || !std::ranges::equal(source, end.hardware_address())) {
+      return std::nullopt;
+    }
+    return DelayLine::Passage{way, end.other().interface()};
   });
 }
 
