@@ -72,18 +72,16 @@ Buffer encode_restart(const RestartCapability& restart) {
   return out;
 }
 
-// RFC 7911 §4: one that is not understood is ignored.
+// RFC 7911 §4 would ignore all of it for one unknown value. But FRR writes 0 for a family in which
+// it is off, and holds to the other entries, so the two ends would disagree on the encoding.
 void read_add_path(Reader& value, PerFamily<AddPath>& modes) {
   if (value.rest().size() % 4 != 0) return;
-  PerFamily<AddPath> found = modes;
   while (!value.empty()) {
     const std::uint16_t afi = value.u16();
     const std::optional<Family> family = family_of(afi, value.u8());
     const AddPath mode{value.u8()};
-    if (mode == AddPath::off || mode > AddPath::both) return;
-    if (family) found[*family] = mode;
+    if (family && mode != AddPath::off && mode <= AddPath::both) modes[*family] = mode;
   }
-  modes = found;
 }
 
 Buffer encode_add_path(PerFamily<AddPath> modes) {
