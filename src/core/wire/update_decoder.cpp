@@ -59,6 +59,8 @@ void overlay_tail(const std::vector<Element>& tail, std::vector<Element>& path) 
   if (tail.size() <= path.size()) std::ranges::copy_backward(tail, path.end());
 }
 
+constexpr std::size_t longest_empty_mp_unreach = 7;  // with an extended length
+
 }  // namespace
 
 // Flattened, but for what is rare: the calls cost as much as the work.
@@ -76,6 +78,10 @@ void overlay_tail(const std::vector<Element>& tail, std::vector<Element>& path) 
     return reset(ErrorCode::invalid_network_field, "a prefix is too long or cut short");
   }
   if (auto read = read_attributes(attributes); !read) return std::unexpected(read.error());
+  // RFC 4724 §2: an empty MP_UNREACH_NLRI is the marker only if the message has nothing else.
+  if (update_.end_of_rib &&
+      (attributes.size() > longest_empty_mp_unreach || body.size() != 4 + attributes.size()))
+    update_.end_of_rib.reset();
 
   if (update_.announced[0].nlri.bytes.empty() && !has_mp_prefixes_) {
     // RFC 7606 §5.2: prefixes may be hidden in what could not be parsed.
