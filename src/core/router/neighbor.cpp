@@ -64,7 +64,7 @@ Neighbor::Neighbor(RouterParts& parts, Slot slot, NeighborConfig config, std::ui
       config_{std::move(config)},
       session_{parts.settings.self_towards(config_.session),
                config_.session,
-               is_passive(),
+               config_.passive,
                parts.host,
                *this,
                seed,
@@ -83,8 +83,8 @@ void Neighbor::reconfigure(NeighborConfig config, Instant now) {
     session_.enable(now);
   }
   disable_if_told_to(now);
-  session_.reconfigure(parts_.settings.self_towards(config_.session), config_.session, is_passive(),
-                       now);
+  session_.reconfigure(parts_.settings.self_towards(config_.session), config_.session,
+                       config_.passive, now);
   if (has_new_limit) session_.end_back_off(now);
   if (has_a_higher_limit(config_, before)) quarantine_.lift();
   if (evades_log_of(*parts_.settings.config))

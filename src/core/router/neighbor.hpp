@@ -277,9 +277,6 @@ class Neighbor : private SessionListener {
   std::unexpected<Notification> pass_limit(const std::string& excess);
   std::expected<Update*, Notification> decode(Bytes body, Instant now);
   std::expected<void, Notification> commit_input();
-  [[nodiscard]] bool is_passive() const {
-    return config_.passive || config_.session.address.is_unspecified();
-  }
   [[nodiscard]] bool is_bfd_up() const { return std::string_view{bfd_state_} == "up"; }
   void disable_if_told_to(Instant now);
   void review_quarantine(Instant now);

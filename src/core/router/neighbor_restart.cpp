@@ -52,7 +52,7 @@ void Neighbor::begin_help(bool was_cut, Instant now) {
     // limits, so those of many sessions must not add up.
     const bool keeps_older =
         ended.agreement.restarts_on_notification() && !tightest_limit(config_).is_exceeded();
-    older_until = keeps_older ? earlier->until : now;
+    older_until = keeps_older ? earlier->until_if_lost_again : now;
     if (keeps_older) help->last_heard = earlier->last_heard;
   }
   help_ = std::make_unique<RestartHelp>(std::move(*help));
@@ -99,8 +99,11 @@ Instant Neighbor::review_help(Instant now) {
   if (now >= help_->until && stale() > 0)
     given_up(is_established() ? "its End-of-RIB is overdue" : "it has not returned in time");
   Instant older_until = never;
-  for (const Slot slot : slots_)
-    older_until = std::min(older_until, parts_.rib.stale_routes().expire_older(slot, now));
+  // A restart time counts only against a neighbor that is away, but promise 2 always does.
+  if (help_ && (help_->is_wary() || !is_established())) {
+    for (const Slot slot : slots_)
+      older_until = std::min(older_until, parts_.rib.stale_routes().expire_older(slot, now));
+  }
   // A handshake wakes the timers, however it ends.
   if (help_ && stale() == 0 && session_.state(never) != SessionState::open_confirm) end_help();
   if (!help_ || stale() == 0) return never;

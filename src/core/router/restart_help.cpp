@@ -5,6 +5,9 @@ namespace {
 
 // Promise 2 allows five seconds beyond the hold time. The other three are for the withdrawals.
 constexpr Duration time_beyond_hold_time = Seconds{2};
+// A restarted router sends no table until all its neighbors are back. By default, BIRD waits 240 s
+// for them and FRR 360 s, and then the table has to be sent.
+constexpr Seconds time_for_end_of_rib{420};
 
 bool may_be_a_restart(const Connection& ended, GracefulRestart setting) {
   const Connection::Ending& ending = ended.ending;
@@ -33,7 +36,8 @@ void RestartHelp::note_return(const Connection& connection, Instant now) {
   for (const Family family : all_families) {
     families[family] &= asked.forwarding[family] && connection.agreement.families[family];
   }
-  until = std::min(deadline, now + Seconds{asked.time});
+  until = std::min(deadline, now + std::max(time_for_end_of_rib, Seconds{asked.time}));
+  until_if_lost_again = std::min(deadline, now + Seconds{asked.time});
   link = connection.link;
   agreement = connection.agreement;
 }

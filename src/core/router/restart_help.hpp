@@ -11,7 +11,7 @@ struct RestartHelp {
   static std::optional<RestartHelp> after(const Connection& ended, GracefulRestart setting,
                                           Instant last_heard, Instant now);
 
-  // The neighbor has as long again for its End-of-RIB, but the deadline stays.
+  // The wait for its End-of-RIB begins, but the deadline stays.
   void note_return(const Connection& connection, Instant now);
 
   // Otherwise the operator trusts the neighbor to go on forwarding, and its routes keep their rank.
@@ -24,6 +24,7 @@ struct RestartHelp {
   Instant last_heard;        // before the restart
   Instant deadline = never;  // if promise 2 holds
   Instant until;
+  Instant until_if_lost_again;  // for what is still stale then
 };
 
 }  // namespace kestrel

@@ -29,6 +29,16 @@ bool leads_only_to_a_notification(Bytes input) {
   return false;
 }
 
+// Only its own NOTIFICATION can rule that out, since ours may never have reached it.
+bool may_keep_our_routes(const Connection& ended) {
+  const Agreement& agreement = ended.agreement;
+  if (!agreement.ours.restarts_gracefully() || !agreement.theirs.restart) return false;
+  const Connection::Ending& ending = ended.ending;
+  return ending.is_ours || !ending.notification ||
+         (agreement.restarts_on_notification() &&
+          ending.notification->code != ErrorCode::hard_reset);
+}
+
 }  // namespace
 
 Session::Session(Speaker self, SessionConfig config, bool passive, Host& host,
@@ -111,8 +121,10 @@ void Session::closed(ConnectionId id, std::string_view reason, Instant now) {
 Instant Session::run_timers(Instant now) {
   if (outbound_) run_timers(*outbound_, now);
   if (inbound_) run_timers(*inbound_, now);
+  if (outbound_ && outbound_->state == connect && !may_dial(now))
+    drop(*outbound_, {}, Weight::none, now);
   const auto wants_to_dial = [&] {
-    return enabled_ && !passive_ && (!outbound_ || outbound_->state == connect) &&
+    return enabled_ && may_dial(now) && (!outbound_ || outbound_->state == connect) &&
            (!inbound_ || inbound_->state < open_confirm);
   };
   if (now >= std::max(dial_at_, restart_at()) && wants_to_dial()) dial(now);
@@ -415,6 +427,9 @@ void Session::drop(Connection& connection, std::string reason, Weight weight, In
     last_error_weight_ = weight;
   }
   if (&connection == established_) {
+    awaited_until_ = {};
+    if (may_keep_our_routes(connection))
+      note_stale_routes_left(connection.agreement.hold_time, now);
     listener_.session_lost(now);
     established_ = nullptr;
     paused_message_ = {};

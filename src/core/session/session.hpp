@@ -79,6 +79,10 @@ class Session {
   // It also ends every wait.
   void enable(Instant now);
   void end_back_off(Instant now);
+  // The neighbor may be keeping the routes of a session that has ended. FRR makes no calls while it
+  // does, so for that long we call even a passive neighbor.
+  void note_stale_routes_left(Duration time_to_notice, Instant now);
+  [[nodiscard]] bool is_awaited(Instant now) const { return now < awaited_until_; }
   // How long a neighbor that passes our prefix limit is kept out, in place of a back-off.
   void set_restart_time(std::optional<Seconds> time);
   // What is left of that time, while it runs.
@@ -119,6 +123,7 @@ class Session {
   void carry(auto& archive) {
     archive("enabled", enabled_);
     archive("dial at", dial_at_);
+    archive("awaited until?", awaited_until_);
     archive("refuse until", refuse_until_);
     archive("passed limit at", passed_limit_at_);
     archive("established at", established_at_);
@@ -155,6 +160,7 @@ class Session {
   // The configuration, less what the neighbor has refused.
   [[nodiscard]] SessionConfig terms() const;
   std::unique_ptr<Connection> add_connection(ConnectionId id);
+  [[nodiscard]] bool may_dial(Instant now) const;
   void dial(Instant now);
   void send_open(Connection& connection, const Link& link, Instant now);
   void send_keepalive(Connection& connection, Instant now);
@@ -165,7 +171,7 @@ class Session {
   std::optional<std::string> concede(const Agreement& refused, const Notification& refusal);
   std::expected<void, Notification> handle_open(Connection& connection, Bytes body, Instant now);
   std::expected<void, Notification> handle_established(Message message, Instant now);
-  // False if the established connection stays, as `open` may be from the other half of a collision.
+  // False if the established connection stays.
   bool give_way_to(const Open& open, Instant now);
   void confirm(Connection& connection, Instant now);
   void establish(Connection& connection, Instant now);
@@ -190,6 +196,7 @@ class Session {
   // Closed connections live until the next run_timers(), since their callers still hold them.
   std::vector<std::unique_ptr<Connection>> closed_;
   Instant dial_at_;
+  Instant awaited_until_;  // by a neighbor that may hold our stale routes
   unsigned unanswered_dials_ = 0;
   bool is_call_unanswered_ = false;  // our OPEN is out on it. This outlasts an upgrade
   Instant refuse_until_;

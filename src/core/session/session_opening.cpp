@@ -44,7 +44,7 @@ bool Session::accept(ConnectionId id, const Link& link, Instant now) {
   if (!enabled_ || now < refuses_until() || !host_.adopt(id, terms())) return false;
   // An upgrade has closed our call, but the neighbor may yet read its OPEN, and give up this
   // connection for that one. Only our next call is sure to reach it later.
-  if (is_call_unanswered_ && !passive_ && state(now) < open_sent) {
+  if (is_call_unanswered_ && may_dial(now) && state(now) < open_sent) {
     if (!outbound_) dial_at_ = now;
     listener_.timers_changed();
     return false;
@@ -93,6 +93,18 @@ std::unique_ptr<Connection> Session::add_connection(ConnectionId id) {
   return std::make_unique<Connection>(host_, id);
 }
 
+// A passive neighbor on a loopback address is an application, and we might reach ourselves there.
+bool Session::may_dial(Instant now) const {
+  const Address& address = config_.address;
+  return !address.is_unspecified() && (!passive_ || (is_awaited(now) && !address.is_loopback()));
+}
+
+// Its restart timer starts when it notices the loss.
+void Session::note_stale_routes_left(Duration time_to_notice, Instant now) {
+  awaited_until_ = now + time_to_notice + own_restart_time;
+  listener_.timers_changed();
+}
+
 void Session::dial(Instant now) {
   if (!listener_.may_establish()) {
     dial_at_ = now + readiness_poll;
@@ -110,7 +122,8 @@ void Session::dial(Instant now) {
   if (outbound_) {
     drop(*outbound_, "connect: no answer", Weight::failed_dial, now);
     // A host whose daemon is restarting refuses the call, but without a signature or GTSM's TTL.
-    if (!inbound_ && terms().password.empty() && !terms().ttl_security)
+    // A passive neighbor may be behind a firewall that drops every call.
+    if (!inbound_ && !passive_ && terms().password.empty() && !terms().ttl_security)
       listener_.given_up("it does not answer our call");
   }
   outbound_ = add_connection(host_.dial(terms()));
@@ -177,10 +190,12 @@ std::expected<void, Notification> Session::handle_open(Connection& connection, B
   return {};
 }
 
-// RFC 4724 §4.2.
+// RFC 4724 §4.2, but only for an OPEN that can be the same router's graceful restart. Any other may
+// be from a second speaker on its host. If the first is gone, our keepalive draws a reset.
 bool Session::give_way_to(const Open& open, Instant now) {
-  if (open == established_->agreement.theirs && now < established_at_ + longest_collision)
-    return false;
+  const Open& known = established_->agreement.theirs;
+  if (!open.restarts_gracefully() || open.id != known.id || open.asn != known.asn) return false;
+  if (open == known && now < established_at_ + longest_collision) return false;
   established_->ending.is_ours = false;
   drop(*established_, "the neighbor has opened a new session", Weight::cause, now);
   return true;
