@@ -69,7 +69,8 @@ bool is_held_back(const Neighbor& neighbor) {
 }
 
 bool may_be_forgotten(const Neighbor& neighbor) {
-  return neighbor.config().range && !neighbor.is_established() && !is_held_back(neighbor);
+  return neighbor.config().range && !neighbor.is_established() && !neighbor.is_restarting() &&
+         !is_held_back(neighbor);
 }
 
 bool keeps_its_as(const Neighbor& neighbor, const SessionConfig& next) {
@@ -79,13 +80,21 @@ bool keeps_its_as(const Neighbor& neighbor, const SessionConfig& next) {
 }
 
 // Under a lower `max_neighbors`, the last go first.
-enum class Claim : std::uint8_t { held_back, has_session, held_back_outside, has_called, none };
+enum class Claim : std::uint8_t {
+  held_back,
+  has_session,
+  is_restarting,
+  held_back_outside,
+  has_called,
+  none
+};
 
 Claim claim_to_a_range(const Neighbor& neighbor) {
   if (is_held_back(neighbor))
     return neighbor.config().range ? Claim::held_back : Claim::held_back_outside;
   // Once we have accepted its OPEN, the other end may already be established.
   if (neighbor.session().state(never) >= SessionState::open_confirm) return Claim::has_session;
+  if (neighbor.is_restarting()) return Claim::is_restarting;
   return neighbor.config().range ? Claim::has_called : Claim::none;
 }
 
@@ -202,8 +211,8 @@ void Roster::add_callers(const Config& config, std::vector<NeighborConfig>& want
   std::map<Prefix, std::size_t> counts;
   std::set<Address> taken;
   std::map<Asn, std::vector<Address>> hops;
-  for (const Claim claim :
-       {Claim::held_back, Claim::has_session, Claim::held_back_outside, Claim::has_called}) {
+  for (const Claim claim : {Claim::held_back, Claim::has_session, Claim::is_restarting,
+                            Claim::held_back_outside, Claim::has_called}) {
     for (const auto& neighbor : neighbors_) {
       if (claim_to_a_range(*neighbor) != claim) continue;
       const Address& address = neighbor->config().session.address;
@@ -280,6 +289,31 @@ Neighbor* Roster::recall(const Address& address, Asn asn, Instant now) {
   return &add_caller(*range, address, now);
 }
 
+void Roster::call_back_listed(Instant now) {
+  for (const auto& neighbor : neighbors_) {
+    const SessionConfig& session = neighbor->config().session;
+    if (session.graceful_restart == GracefulRestart::on)
+      neighbor->session().note_stale_routes_left(session.hold_time, now);
+  }
+}
+
+void Roster::call_back(const Address& caller, Instant now) {
+  const NeighborConfig* range = range_for(*parts_.settings.config, caller);
+  if (range == nullptr) return;
+  if (Neighbor* neighbor = recall(caller, range->session.asn, now))
+    neighbor->session().note_stale_routes_left(range->session.hold_time, now);
+}
+
+std::vector<Address> Roster::callers_that_hold_our_routes(Instant now) const {
+  std::vector<Address> found;
+  for (const auto& one : neighbors_) {
+    if (one->config().range &&
+        (one->is_established() ? one->helps_us_restart() : one->session().is_awaited(now)))
+      found.push_back(one->config().session.address);
+  }
+  return found;
+}
+
 bool Roster::end_wait(const Address& address) {
   const auto kept = penalties_.find(address);
   if (kept == penalties_.end() || by_address_.contains(address)) return false;
@@ -296,8 +330,9 @@ bool Roster::sighted(const std::string& interface, const Address& address, Insta
   if (found == neighbors_.end()) return false;
   NeighborConfig config = (*found)->config();
   // A second router on the link does not displace one whose OPEN we have accepted, while it
-  // answers.
+  // answers, nor one that is restarting.
   if (config.session.address == address ||
+      ((*found)->is_restarting() && !(*found)->is_established()) ||
       ((*found)->session().state(now) >= SessionState::open_confirm && !has_left(**found, now))) {
     return false;
   }
@@ -392,7 +427,7 @@ void Roster::forget_absent(Instant now) {
   for (std::size_t i = neighbors_.size(); i-- > 0;) {
     Neighbor& neighbor = *neighbors_[i];
     if (may_be_forgotten(neighbor) && now >= last_seen(neighbor) + longest_absence &&
-        !neighbor.session().restart_in(now) && !neighbor.is_restarting()) {
+        !neighbor.session().restart_in(now) && !neighbor.session().is_awaited(now)) {
       remove(neighbor, now);
     } else if (neighbor.config().range) {
       next_expiry_ = now + expiry_interval;
