@@ -8,6 +8,7 @@
 #include "shell/io/event_loop.hpp"
 #include "shell/io/expendable.hpp"
 #include "shell/kestreld/bfd_link.hpp"
+#include "shell/kestreld/caller_list.hpp"
 #include "shell/kestreld/discovery.hpp"
 #include "shell/kestreld/heap.hpp"
 #include "shell/kestreld/kernel_link.hpp"
@@ -98,6 +99,7 @@ class Daemon {
   upgrade::Command upgrade_{router_, parts_for_upgrade()};
   control::Server control_server_;
   std::unique_ptr<control::Server> read_only_server_;
+  CallerList callers_{loop_, router_};
   FileDescriptor signals_;
   EventLoop::Watch signal_watch_;
   unsigned stop_signals_ = 0;
