@@ -14,10 +14,13 @@ namespace {
 using config::Error;
 using std::chrono::system_clock;
 
-// Records that name no expiry must not outlive their validator for ever. StayRTR also allows a day.
+// Records that name no expiry must not outlive their validator for ever. Unless the file says how
+// long it is valid, they have a day, as in StayRTR.
 config::RpkiRecords with_lifetimes(config::RpkiRecords records) {
-  if (!records.generated) return records;
-  const auto limit = [end = *records.generated + std::chrono::days{1}](auto& one) {
+  std::optional<config::CalendarTime> end = records.valid_until;
+  if (!end && records.generated) end = *records.generated + std::chrono::days{1};
+  if (!end) return records;
+  const auto limit = [end = *end](auto& one) {
     if (one.expiry == config::CalendarTime::max()) one.expiry = end;
   };
   std::ranges::for_each(records.roas, limit);

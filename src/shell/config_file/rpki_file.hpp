@@ -20,6 +20,8 @@ class RpkiFile {
     bool is_outdated = false;  // most of its records have expired
   };
 
+  static constexpr const char* outdated = "most of its records have expired";
+
   explicit RpkiFile(std::filesystem::path path) : path_{std::move(path)} {}
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }

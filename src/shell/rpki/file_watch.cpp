@@ -81,9 +81,13 @@ void FileWatch::take(Look look) {
   const bool was_costly = look.news || look.reading.error == lack_of_memory;
   timer_.set(now + (was_costly ? pause : shortest_pause));
   if (look.reading.error.empty() && look.reading.is_outdated) {
-    note_error("most of its records have expired", "; its validator may have stopped");
+    note_error(RpkiFile::outdated, "; its validator may have stopped");
   } else {
     note_error(std::move(look.reading.error));
+  }
+  if (const auto& records = look.reading.records; records && records->skipped != skipped_) {
+    skipped_ = records->skipped;
+    if (!skipped_.empty()) log(skipped_);
   }
   if (!look.news) {
     found_nothing_();

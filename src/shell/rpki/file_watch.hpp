@@ -48,6 +48,7 @@ class FileWatch final : public RecordSource {
   std::shared_ptr<RpkiFile> file_;
   std::shared_ptr<const config::RpkiRecords> delivered_;
   std::string error_;
+  std::string skipped_;  // as last logged
   bool is_expected_ = false;
   EventLoop::Timer timer_{loop_, [this] { start_look(); }};
   std::weak_ptr<Look> stalled_;  // until the disk answers it
