@@ -122,20 +122,28 @@ std::vector<Item> read_servers(const Section& section, std::string_view key,
   return servers;
 }
 
-std::shared_ptr<RpkiFile> read_rpki_file(const Value& value, const Config* running) {
+std::shared_ptr<RpkiFile> read_rpki_file(const Value& value, const Config* running,
+                                         std::vector<std::string>& warnings) {
   auto file = running != nullptr ? running->rpki_file : nullptr;
   if (!file || file->path() != value.path()) file = std::make_shared<RpkiFile>(value.path());
   // Another program writes it, so a daemon starts without it, as it does without a cache.
   const bool is_start = sources().to_keep != nullptr && running == nullptr;
   if (is_start || sources().to_read != nullptr) return file;
-  if (const std::string error = file->read().error; !error.empty())
-    value.fail(fmt::format("{}: {}", file->path().string(), error));
+  const RpkiFile::Reading reading = file->read();
+  const auto about = [&](std::string_view text) {
+    return fmt::format("{}: {}", file->path().string(), text);
+  };
+  if (!reading.error.empty()) value.fail(about(reading.error));
+  if (reading.records && !reading.records->skipped.empty())
+    warnings.push_back(value.remark(about(reading.records->skipped)));
+  if (reading.is_outdated) warnings.push_back(value.remark(about(RpkiFile::outdated)));
   return file;
 }
 
 void read_rpki(const Section& rpki, const Config* running, Config& config) {
   if (rpki.find("caches")) config.rpki_caches = read_servers(rpki, "caches", read_cache);
-  if (const auto value = rpki.find("file")) config.rpki_file = read_rpki_file(*value, running);
+  if (const auto value = rpki.find("file"))
+    config.rpki_file = read_rpki_file(*value, running, config.warnings);
   if (!config.has_rpki()) rpki.value().fail(R"(needs "caches" or "file")");
 }
 
