@@ -70,11 +70,11 @@ def test_a_bad_file_fails_a_reload_and_leaves_the_old_records(network: Network) 
     kestrel = validator.kestrel
     validator.wait_passing(B, C)
 
-    validator.write(roa(B), roa("3.0.0.0/33"))
+    validator.write(roa("3.0.0.0/33"))
     for refusal in (kestrel.attempt("reload"),
                     kestrel.host.attempt(KESTRELD, "--check", "--config", kestrel.write_config())):
-        assert refusal.returncode != 0 and 'vrps.json: ROA 2: "3.0.0.0/33"' in refusal.stderr
-    wait_for(lambda: "ROA 2" in validator.status()["last_error"], "the error to show")
+        assert refusal.returncode != 0 and 'vrps.json: ROA 1: "3.0.0.0/33"' in refusal.stderr
+    wait_for(lambda: "ROA 1" in validator.status()["last_error"], "the error to show")
     assert f'kestrel_rpki_up{{server="{validator.file}"}} 0' in kestrel.ctl("show", "metrics")
     kestrel.wait_settled()
     assert set(kestrel.routes()) == {B, C}
@@ -82,6 +82,16 @@ def test_a_bad_file_fails_a_reload_and_leaves_the_old_records(network: Network) 
     validator.write(roa(B))
     validator.wait_passing(A, C)
     assert validator.status()["last_error"] == ""
+
+
+def test_a_bad_record_is_skipped_and_logged(network: Network) -> None:
+    validator = Validator(network, REJECT_INVALID + FILE, roa(A), roa("3.0.0.0/33"))
+    validator.wait_passing(B, C)
+    wait_for(lambda: 'skipped ROA 2: "3.0.0.0/33"' in validator.kestrel.log(), "its name")
+    validator.write(roa("4.0.0.0/33"), roa(B))
+    validator.kestrel.reload()
+    validator.wait_passing(A, C)
+    wait_for(lambda: 'skipped ROA 1: "4.0.0.0/33"' in validator.kestrel.log(), "the next name")
 
 
 def test_records_expire_even_if_the_file_is_gone(network: Network) -> None:

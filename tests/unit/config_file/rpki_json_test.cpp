@@ -63,8 +63,8 @@ TEST_F(RpkiJson, AFaultIsNamedWithItsRecord) {
            {R"({"roas": [{"asn": 1}]})", R"(ROA 1: it needs "prefix")"},
            {R"({"roas": [{"asn": 4294967296}]})", R"(a value of "asn")"},
            {R"({"roas": [{"asn": "1-2"}]})", R"(a value of "asn")"},
-           {R"({"roas": [{"asn": 1, "prefix": "1.0.0.0/8", "maxLength": 7}]})", "lengths 8 to 7"},
-           {R"({"roas": [{"asn": 1, "prefix": "1.0.0.0/8", "maxLength": 33}]})", "lengths 8 to 33"},
+           {R"({"roas": [{"asn": 1, "prefix": "1.0.0.0/8", "maxLength": 7}]})", "length 7"},
+           {R"({"roas": [{"asn": 1, "prefix": "1.0.0.0/8", "maxLength": 33}]})", "length 33"},
            {R"({"aspas": [{"customer": 1}]})", R"(ASPA 1: it needs "providers")"},
            {R"({"aspas": [{"customer": 1, "providers": [-1]}]})", R"(a value of "providers")"},
        }) {
