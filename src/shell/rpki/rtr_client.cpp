@@ -298,13 +298,15 @@ RtrClient::Outcome RtrClient::handle_end_of_data(const Pdu& pdu, Instant now, Rt
   if (Outcome fault = check_session(pdu, out)) return fault;
   Reader reader{pdu.body};
   serial_ = reader.u32();
-  // §6 has the defaults and the bounds. A cache may ask for an earlier expiry than it allows.
+  // §6 has the defaults and the bounds. A cache may ask for an earlier expiry than it allows, but
+  // one that writes 0 has left the timer unset.
   Seconds refresh{3600};
   Seconds lifetime{7200};
   if (version_ > 0) {
-    refresh = Seconds{std::clamp(reader.u32(), 1U, 86400U)};
+    if (const std::uint32_t asked = reader.u32()) refresh = Seconds{std::min(asked, 86400U)};
     reader.u32();  // the retry interval
-    lifetime = Seconds{std::clamp(reader.u32(), 2U, 172800U)};
+    if (const std::uint32_t asked = reader.u32())
+      lifetime = Seconds{std::clamp(asked, 2U, 172800U)};
   }
   state_ = State::synchronized;
   has_synchronized_ = true;

@@ -117,6 +117,17 @@ TEST_F(Rtr, ANotificationOrTheRefreshTimerFetchesTheDifferences) {
   EXPECT_THAT(sent_, ElementsAre(reset_query, serial_query(5), serial_query(6)));
 }
 
+TEST_F(Rtr, TimersOfZeroMeanTheDefaults) {
+  hear({response, record(1), with(with(end_of_data(5), 15, 0), 22, 0)});
+  wait(3599s);
+  EXPECT_THAT(sent_, ElementsAre(reset_query));
+  wait(3600s);
+  EXPECT_THAT(sent_, ElementsAre(reset_query, serial_query(5)));
+  EXPECT_THAT(records_, ElementsAre(roa(1)));
+  wait(1s);
+  EXPECT_THAT(records_, IsEmpty());
+}
+
 TEST_F(Rtr, ANotificationDuringAnAnswerIsNotLost) {
   hear({response, notify(6), end_of_data(5)});
   EXPECT_THAT(sent_, ElementsAre(reset_query, serial_query(5)));
