@@ -55,4 +55,6 @@ void ThreadTraits::apply_to_this_thread() const {
 
 void ask_for_long_turns() { ask_for(SCHED_BATCH, std::chrono::milliseconds{30}); }
 
+void ask_for_usual_turns() { ask_for(SCHED_OTHER, {}); }
+
 }  // namespace kestrel

@@ -19,6 +19,8 @@ void allow_late_wakeups(std::chrono::nanoseconds slack);
 // fewer routes are sent only to be replaced, and it keeps its cache. Longer turns
 // would save more, but make timers late by as many turns as there are busy threads.
 void ask_for_long_turns();
+// Undoes that. New threads inherit it, and so does the next program after an exec.
+void ask_for_usual_turns();
 
 // These give the calling thread a far larger share of a busy processor than the process's main
 // thread. The first takes privilege, and says whether it had that. The second cannot be undone.

@@ -7,6 +7,7 @@
 #include "shell/io/descriptor_limit.hpp"
 #include "shell/io/log.hpp"
 #include "shell/io/memory.hpp"
+#include "shell/io/scheduling.hpp"
 #include "shell/kestreld/daemon.hpp"
 #include "shell/netlink/name_tag.hpp"
 #include "shell/upgrade/rehearsal.hpp"
@@ -123,6 +124,7 @@ int end_with(int status) {
 }
 
 std::unique_ptr<Daemon> take_over(upgrade::Handoff handoff) {
+  ask_for_usual_turns();  // before any thread is started
   FileDescriptor signals = capture_signals();
   set_up_allocator();
   upgrade::Takeover takeover{std::move(handoff)};
