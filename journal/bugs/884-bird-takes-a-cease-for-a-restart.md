@@ -1,4 +1,4 @@
-# A BIRD with `bfd graceful` may keep our routes after a Cease (open)
+# A BIRD with `bfd graceful` could keep our routes after a Cease
 
 **Found by:** a model testing the fix of [881](881-stop-empties-the-kernel-without-a-drain.md). The bug is older than that fix.
 
@@ -6,7 +6,10 @@
 
 **Cause:** BFD's thread sends AdminDown as soon as the session is lost, which can be before the NOTIFICATION is written. BIRD takes AdminDown for a failure, and then never reads the Cease.
 
-**Attempt:** [This patch](../experiments/bfd-farewell-after-the-cease.patch) ends the BFD session 50 ms later, when BFD is next set up. In three runs of the test, 18 of 60 BIRDs kept our routes without it, and none with it.
+**First attempt:** [This patch](../experiments/bfd-farewell-after-the-cease.patch) ends the BFD session 50 ms later, when BFD is next set up. In three runs of the test, 18 of 60 BIRDs kept our routes without it, and none with it.
 It was not kept, since it came too late to be tested further, and it changes the end of every session. By reading, a session that returns within those 50 ms would keep its old BFD session, and a slower BIRD could still read the two in the wrong order.
 
-**Test:** `tests/system/restarts/test_bird_keeps_routes_after_a_cease.py`, which is marked.
+**Fix:** With `graceful_restart = true`, the AdminDown that follows our NOTIFICATION waits until the neighbor has closed its end of the connection, and so has read it, or until we give that connection up.
+That needs no guess at how slow BIRD is, and other sessions end as before. A session that returns first keeps its BFD session, which is still up.
+
+**Test:** `tests/system/restarts/test_bird_keeps_routes_after_a_cease.py`, with ten BIRDs. Its `disable` case failed in the one run without the fix. With the fix, both cases passed 20 runs of 20 on crowded cores.

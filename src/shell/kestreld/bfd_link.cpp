@@ -76,8 +76,8 @@ std::pair<Address, std::string> place_of(const Neighbor& neighbor) {
 
 }  // namespace
 
-BfdLink::BfdLink(EventLoop& loop, Router& router, LinkLookup& links)
-    : loop_{loop}, router_{router}, links_{links} {
+BfdLink::BfdLink(EventLoop& loop, Router& router, LinkLookup& links, const TcpHost& host)
+    : loop_{loop}, router_{router}, links_{links}, host_{host} {
   router.add_observer(*this);
 }
 
@@ -128,7 +128,8 @@ void BfdLink::configure() {
   for (const auto& neighbor : router_.neighbors()) {
     known_as_.insert(earlier.extract(place_of(*neighbor)));
     if (running_.contains(neighbor->slot())) {
-      service_->follow_session(neighbor->config().name, neighbor->is_established());
+      const std::string& name = neighbor->config().name;
+      if (!farewells_.contains(name)) service_->follow_session(name, neighbor->is_established());
     } else {
       do_without(*neighbor, refusals);
     }
@@ -309,6 +310,7 @@ void BfdLink::changed(const bfd::Change& change) {
 // The connection shows by which address the neighbor knows us, and that the path works again.
 void BfdLink::neighbor_up(const Neighbor& neighbor) {
   known_as_[place_of(neighbor)] = neighbor.session().established()->link.local.address;
+  farewells_.erase(neighbor.config().name);
   if (neighbor.config().bfd == BfdUse::off) return;
   const bfd::Peer peer = peer_for(neighbor);
   const auto running = running_.find(neighbor.slot());
@@ -331,9 +333,30 @@ void BfdLink::neighbor_down(const Neighbor& neighbor) {
   if (outlasts_sessions_) return;
   if (service_) {
     const std::string& name = neighbor.config().name;
-    is_watched(neighbor) ? service_->watch_restart(name) : service_->follow_session(name, false);
+    const Connection& ended = *neighbor.session().established();
+    if (is_watched(neighbor)) {
+      service_->watch_restart(name);
+    } else if (may_outlive_us(neighbor.config()) && ended.ending.is_ours &&
+               ended.ending.notification) {
+      farewells_[name] = ended.id;
+      farewell_timer_.set(Clock::now());
+    } else {
+      service_->follow_session(name, false);
+    }
   }
   if (carried_on_.contains(neighbor.slot())) configure_soon();
+}
+
+// BIRD takes an AdminDown that overtakes our NOTIFICATION for a restart, and keeps our routes. Once
+// it has closed its end, it has read that.
+void BfdLink::send_farewells() {
+  std::erase_if(farewells_, [this](const auto& farewell) {
+    const auto& [name, connection] = farewell;
+    if (host_.is_closing(connection)) return false;
+    service_->follow_session(name, false);
+    return true;
+  });
+  if (!farewells_.empty()) farewell_timer_.set(Clock::now() + gathering_time);
 }
 
 }  // namespace kestrel

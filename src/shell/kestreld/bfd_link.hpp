@@ -9,13 +9,14 @@
 #include "shell/bfd/service.hpp"
 #include "shell/bfd/starvation.hpp"
 #include "shell/kestreld/link_lookup.hpp"
+#include "shell/kestreld/tcp_host.hpp"
 
 namespace kestrel {
 
 // Joins a Router to BFD. Until it has a session to run, there is no thread and no socket.
 class BfdLink : private NeighborObserver {
  public:
-  BfdLink(EventLoop& loop, Router& router, LinkLookup& links);
+  BfdLink(EventLoop& loop, Router& router, LinkLookup& links, const TcpHost& host);
 
   // Call before start(), except in an upgrade.
   void end_earlier_sessions() const;
@@ -45,6 +46,7 @@ class BfdLink : private NeighborObserver {
   static void do_without(Neighbor& neighbor, const Refusals& refusals);
   void patrol();
   void look_for_rival();
+  void send_farewells();
   void changed(const bfd::Change& change);
   void neighbors_changed() override { configure_soon(); }
   void neighbor_up(const Neighbor& neighbor) override;
@@ -53,6 +55,10 @@ class BfdLink : private NeighborObserver {
   EventLoop& loop_;
   Router& router_;
   LinkLookup& links_;
+  const TcpHost& host_;
+  // By name: the neighbors that have yet to read our NOTIFICATION, and on which connection.
+  std::map<std::string, ConnectionId> farewells_;
+  EventLoop::Timer farewell_timer_{loop_, [this] { send_farewells(); }};
   // By a neighbor's address and interface: our address on its last session.
   std::map<std::pair<Address, std::string>, Address> known_as_;
   std::map<Slot, bfd::Peer> running_;  // the neighbors that have a BFD session

@@ -12,12 +12,12 @@ constexpr std::size_t bytes_discarded_at_once = 64 << 10;
 
 }  // namespace
 
-void ClosingSockets::add(FileDescriptor descriptor, Buffer last_bytes, Duration patience,
-                         std::size_t most) {
+void ClosingSockets::add(ConnectionId id, FileDescriptor descriptor, Buffer last_bytes,
+                         Duration patience, std::size_t most) {
   const Instant now = Clock::now();
   if (sockets_.empty()) timer_.set(now + time_to_close);
-  const auto socket =
-      sockets_.emplace(sockets_.end(), std::move(descriptor), std::move(last_bytes), now, patience);
+  const auto socket = sockets_.emplace(sockets_.end(), id, std::move(descriptor),
+                                       std::move(last_bytes), now, patience);
   socket->watch.emplace(loop_, socket->descriptor.get(), EPOLLIN,
                         [this, socket](std::uint32_t events) { handle(socket, events); });
   send_more(*socket);

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <optional>
 
 #include "core/base/buffer.hpp"
+#include "core/session/host.hpp"
 #include "shell/io/event_loop.hpp"
 
 namespace kestrel {
@@ -17,11 +19,16 @@ class ClosingSockets {
 
   // Sends `last_bytes`, and waits for the neighbor to close for as long as its TCP answers, but not
   // beyond `patience`. With more than `most` sockets, the oldest is reset.
-  void add(FileDescriptor descriptor, Buffer last_bytes, Duration patience, std::size_t most);
+  void add(ConnectionId id, FileDescriptor descriptor, Buffer last_bytes, Duration patience,
+           std::size_t most);
   [[nodiscard]] bool empty() const { return sockets_.empty(); }
+  [[nodiscard]] bool has(ConnectionId id) const {
+    return std::ranges::find(sockets_, id, &Socket::id) != sockets_.end();
+  }
 
  private:
   struct Socket {
+    ConnectionId id;
     FileDescriptor descriptor;
     Buffer unsent;
     Instant since;

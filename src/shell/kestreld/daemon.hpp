@@ -77,7 +77,7 @@ class Daemon {
                      {.sessions_moved = [this] { bfd_.configure_soon(); },
                       .addresses_changed = [this] { listeners_.follow_links(); }},
                      handover_};
-  BfdLink bfd_{loop_, router_, links_};
+  BfdLink bfd_{loop_, router_, links_, host_};
   Discovery discovery_{loop_, router_, view_};
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); },
                           [this] { return router_.output().is_applying_roas(); }};

@@ -140,7 +140,7 @@ void TcpHost::close(ConnectionId connection) {
   socket->covered.reset();
   if (socket->has_written) {
     const Duration patience = socket->last_bytes.empty() ? Duration{} : time_to_read_a_notification;
-    closing_.add(std::move(socket->descriptor), std::move(socket->last_bytes), patience,
+    closing_.add(connection, std::move(socket->descriptor), std::move(socket->last_bytes), patience,
                  64 + router_->neighbors().size());
   }
   sockets_.erase(connection);

@@ -34,6 +34,7 @@ class TcpHost : public Host {
   Reading take_reading() { return std::exchange(reading_, Reading::none); }
   // Whether a neighbor has yet to read the end of a connection.
   [[nodiscard]] bool is_closing() const { return !closing_.empty(); }
+  [[nodiscard]] bool is_closing(ConnectionId id) const { return closing_.has(id); }
 
   // For an upgrade. Between freeze() or take_over() and thaw(), the loop must not run.
   [[nodiscard]] std::vector<upgrade::Socket> describe_sessions() const;
