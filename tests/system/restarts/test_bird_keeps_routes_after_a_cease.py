@@ -1,11 +1,8 @@
-"""Bug 884: a BIRD with `bfd graceful` may take our Cease for a restart, and keep our routes."""
-
-import time
+"""A BIRD with `bfd graceful` does not take our Cease for a restart, and drops our routes."""
 
 import pytest
 
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.peers.bird import Bird
 from harness.waiting import wait_equal
@@ -14,7 +11,6 @@ PREFIX = "20.0.0.0/24"
 OPTIONS = "graceful restart on; bfd graceful; # the harness starts BFD if it sees: bfd on\n"
 
 
-@known_race("bug 884")
 @pytest.mark.parametrize("command", ["disable", "stop"])
 def test_bird_drops_our_routes(network: Network, command: str) -> None:
     kestrel = Kestrel(network, graceful_restart=True, originate=[PREFIX])
@@ -27,7 +23,7 @@ def test_bird_drops_our_routes(network: Network, command: str) -> None:
         bird.start(kestrel)
     for bird in birds:
         wait_equal(lambda: PREFIX in bird.routes(), True)
-    time.sleep(4)
+        wait_equal(lambda: kestrel.neighbor(bird)["bfd"], "up")
 
     if command == "stop":
         kestrel.more_config += "metric = 40\n"
@@ -36,7 +32,4 @@ def test_bird_drops_our_routes(network: Network, command: str) -> None:
     else:
         for bird in birds:
             kestrel.ctl(command, bird.address)
-    time.sleep(15)
-    keepers = sum(PREFIX in bird.routes() for bird in birds)
-    with symptom():
-        assert keepers == 0
+    wait_equal(lambda: sum(PREFIX in bird.routes() for bird in birds), 0, 30)  # far from 120 s
