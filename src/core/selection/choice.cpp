@@ -1,6 +1,16 @@
 #include "core/selection/choice.hpp"
 
 namespace kestrel {
+namespace {
+
+void add_own_routes(const Contest& all, Columns& columns) {
+  for (Column column = 0; std::cmp_less(column, all.offers().size()); ++column) {
+    const Offer offer = all.offers()[column];
+    if (!offer.is_tailed() && offer.attributes().path().empty()) columns.push_back(column);
+  }
+}
+
+}  // namespace
 
 Choice::Choice(const Table& table, PrefixGroup among)
     : table_{&table}, group_{among}, row_{table.rows.narrow(group_)} {
@@ -30,14 +40,18 @@ Routes Choice::ecmp_set(unsigned most) const {
   if (most == 1 || !offered_by(route->slot())) return {*route};
   const Contest all = contest();
   return routes_at(
-      choose_ecmp_set(all.offers(), table_->sources, all.column_of(row().installed), most));
+      choose_ecmp_set(all.offers(), table_->sources, all.column_of(installed_id()), most));
 }
 
 std::optional<Route> Choice::backup(unsigned most_paths) const {
-  if (row().installed == OfferId::none || row().offers().size() < 2) return std::nullopt;
+  if (installed_id() == OfferId::none || row().offers().size() < 2) return std::nullopt;
   const Contest all = contest();
   Columns taken =
-      choose_ecmp_set(all.offers(), table_->sources, all.column_of(row().installed), most_paths);
+      choose_ecmp_set(all.offers(), table_->sources, all.column_of(installed_id()), most_paths);
+  if (best_learned_) {
+    add_own_routes(all, taken);
+    return route_for(all.id_at(best_among(all.offers(), table_->sources, taken)));
+  }
   const Column next = best_among(all.offers(), table_->sources, taken);
   if (next == no_column) return std::nullopt;
   const auto neighbor_at = [&](Column column) {
@@ -58,6 +72,15 @@ std::optional<Route> Choice::backup(unsigned most_paths) const {
   }
   const Column survivor = best_among(all.offers(), table_->sources, taken);
   return route_at(survivor == no_column ? next : survivor);
+}
+
+Choice Choice::without_own_routes() const {
+  const Contest all = contest();
+  Columns own;
+  add_own_routes(all, own);
+  Choice learned = *this;
+  learned.best_learned_ = all.id_at(best_among(all.offers(), table_->sources, own));
+  return learned;
 }
 
 DecisionStep Choice::step_lost_at(Route loser) const {

@@ -13,7 +13,7 @@ using Routes = boost::container::small_vector<Route, 8>;
 class Choice {
  public:
   [[nodiscard]] PrefixGroup group() const { return group_; }
-  [[nodiscard]] std::optional<Route> installed() const { return route_for(row().installed); }
+  [[nodiscard]] std::optional<Route> installed() const { return route_for(installed_id()); }
   // The installed route, unless it is only passed between a route server's clients.
   [[nodiscard]] std::optional<Route> forwarded() const {
     const std::optional<Route> route = installed();
@@ -27,6 +27,8 @@ class Choice {
   // What would be installed without those. If they are all one neighbor's, it is another
   // neighbor's route where there is one. See also backup_at_another_router().
   [[nodiscard]] std::optional<Route> backup(unsigned most_paths = 1) const;
+  // The choice that there would be if no router of our AS originated these prefixes.
+  [[nodiscard]] Choice without_own_routes() const;
 
   [[nodiscard]] std::optional<Route> offered_by(Slot source) const {
     return route_for(table_->offer_of(source, row_));
@@ -66,6 +68,7 @@ class Choice {
   Choice(const Table& table, PrefixGroup among);
 
   [[nodiscard]] const Row& row() const { return table_->rows[row_]; }
+  [[nodiscard]] OfferId installed_id() const { return best_learned_.value_or(row().installed); }
   [[nodiscard]] Contest contest() const { return {*table_, row().offers(), first_of(group_)}; }
   [[nodiscard]] std::optional<Route> route_for(OfferId id) const {
     return id == OfferId::none ? std::nullopt : std::optional{Route{*table_, id, first_of(group_)}};
@@ -75,6 +78,7 @@ class Choice {
   const Table* table_;
   PrefixGroup group_;
   RowId row_;
+  std::optional<OfferId> best_learned_;  // only from without_own_routes()
 };
 
 // A choice for prefixes that also agree in every attribute of each offer. Only it can give them.
