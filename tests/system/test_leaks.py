@@ -145,7 +145,7 @@ def test_a_kestrel_customers_default_is_rejected_among_its_other_routes(network:
     border = Border(network)
     customer = Kestrel(network, 704, originate=[f"{DEFAULT} 7:1", DEFAULT6, *others])
     border.kestrel.add_neighbor(customer, "customer")
-    customer.add_neighbor(border.kestrel, "provider")
+    customer.add_neighbor(border.kestrel, "sibling")  # or it would keep its default routes
     border.start()
     customer.start()
     wait_equal(lambda: border.kestrel.neighbor(customer)["received"], 202)
