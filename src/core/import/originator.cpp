@@ -7,6 +7,7 @@
 
 #include "core/import/import_policy.hpp"
 #include "core/import/shared_catalogs.hpp"
+#include "core/policy/business_rules.hpp"
 #include "core/table/route_labels.hpp"
 #include "core/table/whereabouts.hpp"
 
@@ -30,6 +31,8 @@ void subtract(Prefixes some, Prefixes others, std::vector<Prefix>& difference) {
   if (std::ranges::equal(some, nearby.first(std::min(some.size(), nearby.size())))) return;
   std::ranges::set_difference(some, nearby, std::back_inserter(difference));
 }
+
+bool is_default_route(const Prefix& prefix) { return prefix.length() == 0; }
 
 bool lists(const Config& config, const Prefix& prefix) {
   return std::ranges::any_of(config.originated, [&](const OriginatedGroup& group) {
@@ -92,7 +95,7 @@ void Originator::follow_live_routes(std::size_t most_compared) {
     if (is_listed(prefix)) continue;
     if (const LiveRoute* route = live_.find(prefix)) {
       offered_live_.insert(prefix);
-      pack_own(route->attributes, offer_words_);
+      pack_own(route->attributes, offer_words_, is_default_route(prefix));
     } else {
       if (!offered_live_.contains(prefix)) continue;
       if (coming != nullptr) compared += coming->originated.size();
@@ -172,9 +175,11 @@ void Originator::end_pass() {
 }
 
 void Originator::withdraw_difference(const OriginatedGroup& group) {
+  std::vector<std::uint32_t> own_default;
+  pack_own(group.attributes(), own_default, true);
   const Offer::Words own = offer_for(group);
   std::erase_if(difference_, [&](const Prefix& prefix) {
-    return !is_offered(prefix, own) || hand_over(prefix);
+    return !is_offered(prefix, is_default_route(prefix) ? own_default : own) || hand_over(prefix);
   });
   for (const Prefix& prefix : difference_) {
     for (const Home home : homes_of_prefix(table_, table_.prefixes.find(prefix)))
@@ -196,6 +201,10 @@ void Originator::offer_difference(const OriginatedGroup& group) {
   if (!offered_live_.empty()) {
     for (const Prefix& prefix : difference_) offered_live_.erase(prefix);
   }
+  for (const Prefix& prefix : difference_) {
+    if (is_default_route(prefix)) enter({&prefix, 1}, offer_for(group, true));
+  }
+  std::erase_if(difference_, is_default_route);
   enter(difference_, offer_for(group));
 }
 
@@ -233,11 +242,15 @@ void Originator::enter(Prefixes prefixes, Offer::Words offer) {
   if (batch_.is_full()) apply_batch();
 }
 
-void Originator::pack_own(const Attributes& attributes, std::vector<std::uint32_t>& offer) {
-  const Reach widest =
-      attributes.has(Community::blackhole) ? Reach::blackhole_takers : Reach::everyone;
-  const Assessment assessment{.preference = std::numeric_limits<std::uint32_t>::max(),
-                              .reach = limit_by_communities(widest, attributes)};
+void Originator::pack_own(const Attributes& attributes, std::vector<std::uint32_t>& offer,
+                          bool is_default) {
+  // A default route would offer transit to providers and peers.
+  const Reach usual = is_default ? Reach::customers : Reach::everyone;
+  const Reach of_blackhole = is_default ? Reach::internal : Reach::blackhole_takers;
+  const Reach widest = attributes.has(Community::blackhole) ? of_blackhole : usual;
+  const Assessment assessment{
+      .preference = is_default ? own_default_preference : std::numeric_limits<std::uint32_t>::max(),
+      .reach = limit_by_communities(widest, attributes)};
   Offer::pack(assessment, attributes, nullptr, {}, offer);
 }
 
@@ -249,8 +262,8 @@ bool Originator::wants_default(const Config& config) {
   return std::ranges::any_of(config.neighbors, &NeighborConfig::default_route);
 }
 
-Offer::Words Originator::offer_for(const OriginatedGroup& group) {
-  pack_own(group.attributes(), offer_words_);
+Offer::Words Originator::offer_for(const OriginatedGroup& group, bool is_default) {
+  pack_own(group.attributes(), offer_words_, is_default);
   return offer_words_;
 }
 

@@ -38,7 +38,8 @@ class Originator {
   // And the latest list has it too.
   [[nodiscard]] bool stays_listed(const Prefix& prefix) const;
 
-  static void pack_own(const Attributes& attributes, std::vector<std::uint32_t>& offer);
+  static void pack_own(const Attributes& attributes, std::vector<std::uint32_t>& offer,
+                       bool is_default = false);
   static void pack_default(std::vector<std::uint32_t>& offer);
   static bool wants_default(const Config& config);
 
@@ -63,7 +64,7 @@ class Originator {
   void review_awaiting_list();
   void offer_default_routes();
   void enter(std::span<const Prefix> prefixes, Offer::Words offer);
-  Offer::Words offer_for(const OriginatedGroup& group);
+  Offer::Words offer_for(const OriginatedGroup& group, bool is_default = false);
   // Our offer for the prefix, with its label in it. Empty if there is none.
   [[nodiscard]] std::vector<std::uint32_t> own_offer(const Prefix& prefix) const;
   [[nodiscard]] bool is_offered(const Prefix& prefix, Offer::Words offer) const;

@@ -10,6 +10,9 @@
 namespace kestrel {
 
 inline constexpr std::uint32_t own_route_preference = 400;
+// An originated default route wins at its own router, by this. It goes to our other routers with
+// LOCAL_PREF 0, or it would displace the providers' default routes by which we forward it.
+inline constexpr std::uint32_t own_default_preference = 0xffff'fffe;
 
 // Beside GRACEFUL_SHUTDOWN on an internal session, in place of 0: let the route linger.
 inline constexpr std::uint32_t lingering_local_pref = 1;

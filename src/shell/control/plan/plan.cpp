@@ -67,14 +67,15 @@ class Plan {
 
   void add_own_route(const Candidate::OwnRoute& route) {
     std::vector<std::uint32_t> words;
+    const bool is_default = route.prefix.length() == 0;
     const Announcements& announced = router_.originator().live().announced();
     if (route.group != nullptr) {
-      Originator::pack_own(route.group->attributes(), words);
+      Originator::pack_own(route.group->attributes(), words, is_default);
     } else if (const auto found = announced.find(route.prefix); found != announced.end()) {
-      Originator::pack_own(found->second.route->attributes, words);
+      Originator::pack_own(found->second.route->attributes, words, is_default);
     } else if (const LiveRoute* live = candidate_->live.find(route.prefix)) {
-      Originator::pack_own(live->attributes, words);
-    } else if (route.prefix.length() == 0 && Originator::wants_default(*candidate_->config)) {
+      Originator::pack_own(live->attributes, words, is_default);
+    } else if (is_default && Originator::wants_default(*candidate_->config)) {
       Originator::pack_default(words);
     }
     forecast_->add({{&route.prefix, 1}, 1, selection_.find(route.prefix), words});
