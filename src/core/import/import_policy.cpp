@@ -185,7 +185,8 @@ Reach business_reach(const ImportProfile& profile, const Attributes& route, bool
   if (profile.relationship == customer) return Reach::everyone;
   if (profile.relationship == sibling && !route.only_to_customer) return Reach::everyone;
   if (profile.relationship != internal) return Reach::customers;
-  if (is_ours) return route.only_to_customer ? Reach::customers : Reach::everyone;
+  const bool is_our_default = is_default && route.path.empty();
+  if (is_ours) return route.only_to_customer || is_our_default ? Reach::customers : Reach::everyone;
   if (!route.path.empty()) return Reach::customers;
   // An internal neighbor's static or connected route. As our default, it stands in for the made-up
   // one.
