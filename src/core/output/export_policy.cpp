@@ -265,6 +265,8 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
   const auto lingers = request_to_linger(assessment, attributes_, is_reflected_, profile);
   attributes_.local_pref =
       is_own && assessment.source == local_slot ? own_route_preference : assessment.preference;
+  if (assessment.source == local_slot && assessment.preference == own_default_preference)
+    attributes_.local_pref = 0;
   if (lingers) attributes_.add(Community::graceful_shutdown);
   const bool asks_to_discard = is_request(offer, attributes_);
   if (asks_to_discard) {

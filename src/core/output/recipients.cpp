@@ -22,6 +22,8 @@ const char* why_only_internal(const Table& table, OfferId offer) {
 const char* why_only_to_customers(const Table& table, OfferId offer) {
   Attributes route;
   table.unpack(offer, route);
+  if (route.path.empty() && !route.only_to_customer)
+    return "our own default route goes only to customers";
   const Relationship from = table.sources[table.offers[offer].source()].relationship;
   return from == Relationship::internal && !route.only_to_customer
              ? "an iBGP route goes to peers and providers only if its sender's `ours` matches it "
