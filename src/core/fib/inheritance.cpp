@@ -19,22 +19,22 @@ LinkKey key_of_link(const std::string& name) {
   return LinkKey{static_cast<std::uint32_t>(hash.value() % link_keys)};
 }
 
-PathId Inheritance::add_way(std::vector<Gateway> gateways) {
-  for (const Gateway& gateway : gateways) listed_links_.insert(gateway.interface);
-  gateways_.push_back(std::move(gateways));
+PathId Inheritance::add_way(NexthopPool::InheritedPath path) {
+  for (const Gateway& gateway : path.gateways) listed_links_.insert(gateway.interface);
+  paths_.push_back(std::move(path));
   return PathId{std::to_underlying(NexthopPool::first_inherited) +
-                static_cast<std::uint32_t>(gateways_.size() - 1)};
+                static_cast<std::uint32_t>(paths_.size() - 1)};
 }
 
 PathId Inheritance::way_through(const std::vector<Gateway>& gateways) {
   const auto [entry, is_new] = way_ids_.try_emplace(gateways);
-  if (is_new) entry->second = add_way(gateways);
+  if (is_new) entry->second = add_way({gateways});
   return entry->second;
 }
 
-PathId Inheritance::add_group(Members members, std::vector<Gateway> in_use) {
+PathId Inheritance::add_group(NexthopId group, Members members, std::vector<Gateway> in_use) {
   for (const auto& [id, gateway] : members) listed_links_.insert(gateway.interface);
-  return groups_.emplace_back(add_way(std::move(in_use)), std::move(members)).way;
+  return groups_.emplace_back(add_way({std::move(in_use), group}), std::move(members)).way;
 }
 
 void Inheritance::add_route(const Prefix& prefix, PathId way) {
@@ -65,7 +65,7 @@ DeadEndIds Inheritance::pick_dead_ends(NexthopRange range) {
   return ids;
 }
 
-void Inheritance::enter_into(NexthopPool& pool) const { pool.inherit(gateways_, objects_); }
+void Inheritance::enter_into(NexthopPool& pool) const { pool.inherit(paths_, objects_); }
 
 bool Inheritance::is_leftover(const Prefix& prefix) const {
   const PrefixId id = prefixes_.find(prefix);
@@ -87,7 +87,7 @@ bool Inheritance::is_leftover_through(const Prefix& prefix, const Gateway& gatew
 bool Inheritance::leads_through(PathId way, const Gateway& gateway) const {
   if (way < NexthopPool::first_inherited) return false;
   const auto index = std::to_underlying(way) - std::to_underlying(NexthopPool::first_inherited);
-  return std::ranges::count(gateways_[index], gateway) > 0;
+  return std::ranges::count(paths_[index].gateways, gateway) > 0;
 }
 
 void Inheritance::condemn(const Prefix& prefix) {

@@ -27,7 +27,7 @@ class Inheritance {
   // These take the kernel's listing. `way` is `discard`, `unreachable`, or from the first two.
   PathId way_through(const std::vector<Gateway>& gateways);
   using Members = std::map<NexthopId, Gateway>;
-  PathId add_group(Members members, std::vector<Gateway> in_use);
+  PathId add_group(NexthopId group, Members members, std::vector<Gateway> in_use);
   void add_route(const Prefix& prefix, PathId way);
   void add_auxiliary(const Prefix& prefix, bool is_for_callers);
   void add_rule(const CallersRule& rule) { rules_.insert(rule); }
@@ -73,14 +73,14 @@ class Inheritance {
     Members members;
   };
 
-  PathId add_way(std::vector<Gateway> gateways);
+  PathId add_way(NexthopPool::InheritedPath path);
   void remove_members(Members leaving, NexthopPool& pool);
 
   PrefixIndex prefixes_;
   std::vector<PathId> ways_;  // by the ids of `prefixes_`
   std::size_t leftovers_ = 0;
   PrefixId next_to_remove_ = 0;
-  std::vector<std::vector<Gateway>> gateways_{1};  // by way, from `first_inherited`
+  std::vector<NexthopPool::InheritedPath> paths_{1};  // by way, from `first_inherited`
   std::map<std::vector<Gateway>, PathId> way_ids_{{{}, NexthopPool::first_inherited}};
   std::set<std::pair<Prefix, bool>> auxiliaries_;  // and whether each is for callers
   std::set<Prefix> hidden_;                        // unreachable routes behind another of ours

@@ -64,8 +64,11 @@ KernelBatch KernelTable::take_batch() {
       group.prefixes &= page.behind;
     }
     page.stale &= ~group.prefixes;
-    selection_.for_each_choice(group,
-                               [&](const Choice& choice) { write_choice(choice, batch, flight); });
+    const auto write = [&](const Choice& choice) { write_choice(choice, batch, flight); };
+    selection_.for_each_choice(group, [&](const Choice& choice) {
+      is_originated(choice) ? for_each_forwarding(choice, write) : write(choice);
+    });
+    if (pool_.has_unwritten_modeled_group()) break;
   }
   flight.nexthops = batch.nexthops = pool_.take_requests();
   if (inheritance_) inheritance_->note_written(batch);
@@ -75,7 +78,7 @@ KernelBatch KernelTable::take_batch() {
 
 // Nothing if the installed route is about to be replaced, since its next hop is gone or in doubt.
 // What the kernel holds, perhaps a working backup, is then best left alone.
-std::optional<PathId> KernelTable::wanted_path(const Choice& choice) {
+std::optional<PathId> KernelTable::wanted_path(const Choice& choice, PathId before) {
   const std::optional<Route> best = choice.forwarded();
   if (!best) return PathId::none;
   if (const PathId dead_end = dead_end_of(*best); dead_end != PathId::none) return dead_end;
@@ -83,17 +86,32 @@ std::optional<PathId> KernelTable::wanted_path(const Choice& choice) {
   if (best->source().state == SourceState::doubted && backup && backup->source().is_usable())
     return std::nullopt;
   const PathId path = pool_.path_for(wanted_hops(choice), backup.transform(next_hop_of),
-                                     branches_.find(*best, backup));
+                                     branches_.find(*best, backup), before);
   return path == PathId::none ? std::nullopt : std::optional{path};
 }
 
 void KernelTable::write_choice(const Choice& choice, KernelBatch& batch, Flight& flight) {
-  PrefixGroup group = choice.group();
+  const PrefixGroup group = choice.group();
+  const Page& page = pages_[group.page];
+  const PrefixMask places = group.prefixes & (~page.barred | page.kept_out) & ~page.unconfirmed;
+  if (config_.multipath == 1) {
+    write_places(choice, places, batch, flight);
+    return;
+  }
+  for_each_path(page.paths, places, [&](PathId /*before*/, PrefixMask alike) {
+    write_places(choice, alike, batch, flight);
+  });
+}
+
+// With multipath they must be on one path, since their next group is modeled on it.
+void KernelTable::write_places(const Choice& choice, PrefixMask places, KernelBatch& batch,
+                               Flight& flight) {
+  const PrefixGroup group{choice.group().page, places};
   Page& page = pages_[group.page];
-  group.prefixes &= (~page.barred | page.kept_out) & ~page.unconfirmed;
   const PrefixMask left_out = page.resting | page.kept_out;
-  const std::optional<PathId> wanted =
-      (group.prefixes & ~left_out) == 0 ? PathId::none : wanted_path(choice);
+  const std::optional<PathId> wanted = (places & ~left_out) == 0
+                                           ? PathId::none
+                                           : wanted_path(choice, page.paths.at(lowest_bit(places)));
   if (!wanted) return;
   // The last run had the RPKI records, so what it left out stays out until we have them too.
   const bool may_add = !(defers_corrections_ && install_.awaits_records());

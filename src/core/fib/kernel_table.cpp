@@ -11,39 +11,6 @@ constexpr Duration shortest_retry_interval = Seconds{1};
 constexpr Duration longest_retry_interval = Seconds{8};
 constexpr std::size_t rows_in_a_slice = 1024;
 
-PrefixMask places_with(PathId path, const auto& paths, PrefixMask among) {
-  PrefixMask found = 0;
-  for (const unsigned place : SetBits{among}) found |= paths.at(place) == path ? bit(place) : 0;
-  return found;
-}
-
-// Calls `visit(path, places)` for each path that those places have.
-void for_each_path(const auto& paths, PrefixMask places, const auto& visit) {
-  while (places != 0) {
-    const PathId path = paths.at(lowest_bit(places));
-    const PrefixMask alike = places_with(path, paths, places);
-    places &= ~alike;
-    visit(path, alike);
-  }
-}
-
-// Whether the nearest wider route is the host's and leads inward. A learned one may lead the
-// packets out again, and a block that another AS announces may not be ours.
-bool is_led_inward(const Selection& selection, const OwnLinks& links, Prefix prefix) {
-  using Lead = OwnLinks::Lead;
-  while (links.lead_inward(prefix)) {
-    prefix = {prefix.address(), prefix.length() - 1};
-    const Lead lead = links.lead_of(prefix);
-    const std::optional<UniformChoice> wider = selection.find(prefix);
-    const std::optional<Route> route = wider ? wider->forwarded() : std::nullopt;
-    if (route && !route->is_own())
-      return lead == Lead::inward_first &&
-             selection.sources()[route->slot()].relationship == Relationship::internal;
-    if (lead != Lead::none) return lead != Lead::outward;
-  }
-  return false;
-}
-
 bool forwards_its_routes(Relationship relationship) {
   return relationship != Relationship::internal && relationship != Relationship::route_server &&
          relationship != Relationship::route_server_client &&
@@ -238,6 +205,13 @@ void KernelTable::follow_resolver() {
   for (const Slot source : affected) events_.resolution_changed(source);
 }
 
+void KernelTable::note_arp_answers(const std::map<Gateway, bool>& answers) {
+  bool has_news = false;
+  for (const auto& [gateway, answer] : answers)
+    has_news |= resolver_.note_arp_answer(gateway, answer);
+  if (has_news) follow_resolver();
+}
+
 // With a link's last IPv4 address, or with its IPv6, Linux removes the routes that name a gateway
 // on it.
 void KernelTable::address_removed(const LinkAddress& address) {
@@ -321,34 +295,38 @@ void KernelTable::route_changed(const RouteChange& change) {
   const std::optional<Route> before = selection_.route_before(change);
   if (!before) page.located &= ~change.group.prefixes;  // ids are reused
   if (served_ != 0 && before && before->is_served()) served_ -= count_bits(change.group.prefixes);
+  const bool was_learned = before && !before->is_own();
+  PrefixMask covers = 0;  // whose change may matter to own prefixes inside them
   selection_.for_each_choice(change.group, [&](const Choice& choice) {
-    if (choice.installed() && !choice.forwarded()) served_ += count_bits(choice.group().prefixes);
+    const std::optional<Route> after = choice.installed();
+    if (after && !choice.forwarded()) served_ += count_bits(choice.group().prefixes);
+    const bool is_customers = after && leads_to_a_customer(*after);
+    if (is_customers) own_prefixes_.note_customers(choice.group());
     assess(choice);
+    const bool is_learned = after && !after->is_own();
+    if (own_prefixes_.may_have_covers() &&
+        (is_customers || is_learned != was_learned || (before && leads_to_a_customer(*before))))
+      covers |= choice.group().prefixes;
   });
   // A withdrawn prefix is not located anew, so its `on_link` may be older than the host's route.
   const PrefixMask near = change.group.prefixes & (page.on_link | ~page.located);
-  if (near == 0) return;
-  const bool was_learned = before && !before->is_own();
-  for (const unsigned place : SetBits{was_learned ? near : near & ~page.own})
-    reassess_own_within(selection_.prefixes().prefix(prefix_id(change.group.page, place)));
-}
-
-// A learned route for it may have come or gone between them and a route of the host.
-void KernelTable::reassess_own_within(const Prefix& wider) {
-  if (wider == Prefix::host(wider.address()) ||
-      !own_links_.lead_inward({wider.address(), wider.length() + 1}))
-    return;
-  for (PageId id = 0; id < pages_.size(); ++id) {
-    PrefixMask within = 0;
-    for (const unsigned place : SetBits{pages_[id].own & pages_[id].on_link})
-      within |= wider.contains(selection_.prefixes().prefix(prefix_id(id, place))) ? bit(place) : 0;
-    assess({id, within});
+  for (const unsigned place : SetBits{was_learned ? near : near & ~page.own}) {
+    const Prefix wider = selection_.prefixes().prefix(prefix_id(change.group.page, place));
+    if (wider != Prefix::host(wider.address()) &&
+        own_links_.lead_inward({wider.address(), wider.length() + 1}))
+      covers |= bit(place);
   }
+  reassess_own_within({change.group.page, covers});
 }
 
 void KernelTable::offer_changed(const OfferChange& change) {
   const PrefixGroup group = change.group;
   branches_.note_changes(count_bits(group.prefixes));
+  // The packets of an own route may depend on what others offer for the same prefix.
+  if (change.source != local_slot) {
+    const bool has_default = selection_.prefixes().has_default_route(group);
+    assess({group.page, has_default ? group.prefixes : group.prefixes & at(group.page).own});
+  }
   // An offer that carries a share of the traffic may have gone, though the installed one stays.
   if (config_.multipath > 1) {
     assess(group);
@@ -407,8 +385,22 @@ PathId KernelTable::dead_end_of(Route route) {
   return route.discards() ? PathId::discard : PathId::none;
 }
 
-// Compares the kernel with the installed route, and queues the work by how much it matters.
+bool KernelTable::is_originated(const Choice& choice) {
+  const std::optional<Route> best = choice.installed();
+  return best && best->is_own() && !best->is_made_up();
+}
+
 void KernelTable::assess(const Choice& choice) {
+  if (is_originated(choice)) {
+    for_each_forwarding(choice, std::bind_front(&KernelTable::compare, this));
+  } else {
+    compare(choice);
+  }
+}
+
+// Compares the kernel with the route that it should have, and queues the work by how much it
+// matters.
+void KernelTable::compare(const Choice& choice) {
   const PrefixGroup group = choice.group();
   Page& page = grow_to(group.page);
   const std::optional<Route> best = choice.forwarded();
@@ -416,8 +408,9 @@ void KernelTable::assess(const Choice& choice) {
   const bool is_dead_end = dead_end != PathId::none;
   const OfferedHops wanted = is_dead_end || !best ? OfferedHops{} : wanted_hops(choice);
 
-  page.own &= ~group.prefixes;
-  if (dead_end == PathId::unreachable) page.own |= group.prefixes;
+  const PrefixMask own =
+      dead_end == PathId::unreachable ? page.own | group.prefixes : page.own & ~group.prefixes;
+  if (own != page.own) own_prefixes_.note_own(group.page, std::exchange(page.own, own), own);
 
   if (best && leftovers() > 0) claim_inherited(group);
   PrefixMask held = 0;
@@ -479,7 +472,7 @@ PrefixMask KernelTable::keep_out(const Choice& choice, PrefixMask right) {
     overlaps = find_overlaps({group.page, group.prefixes & ~declined}, *best);
     if (best->is_own())
       overlaps.covered |=
-          left_to_the_host({group.page, group.prefixes & ~declined & ~overlaps.covered});
+          left_to_wider_routes({group.page, group.prefixes & ~declined & ~overlaps.covered});
     for (const unsigned place : SetBits{overlaps.hijacks & ~page.barred})
       bar(prefix_id(group.page, place), best->slot());
   }
@@ -527,40 +520,6 @@ KernelTable::Overlaps KernelTable::find_overlaps(PrefixGroup group, Route best) 
 void KernelTable::log_left_out(const Prefix& prefix, std::string_view why) {
   if (note_refusal())
     events_.log(fmt::format("kernel: left out the route for {}: {}", to_string(prefix), why));
-}
-
-// Those whose unused space is to follow a wider route, and so get no unreachable one.
-PrefixMask KernelTable::left_to_the_host(PrefixGroup own) {
-  if (config_.discard_unused == true) return 0;
-  const bool guesses = !config_.discard_unused.has_value();
-  PrefixMask left = 0;
-  for (const unsigned place :
-       SetBits{guesses ? own.prefixes & pages_[own.page].on_link : own.prefixes}) {
-    const PrefixId id = prefix_id(own.page, place);
-    const Prefix prefix = selection_.prefixes().prefix(id);
-    if ((guesses && !is_led_inward(selection_, own_links_, prefix)) || asks_to_discard(id))
-      continue;
-    left |= bit(place);
-    warn_of_guess(prefix, false);
-  }
-  return left;
-}
-
-void KernelTable::warn_of_guess(const Prefix& own, bool discards) {
-  if (config_.discard_unused.has_value() || !guesses_logged_.insert(discards).second) return;
-  events_.log(
-      fmt::format("kernel: our prefix {} lies in a wider route of the host that {}. That is a "
-                  "guess; set discard_unused in [fib] to settle it",
-                  to_string(own),
-                  discards ? "may lead out, so its unused space is discarded"
-                           : "seems to lead inward, so its unused space follows that route"));
-}
-
-bool KernelTable::asks_to_discard(PrefixId id) const {
-  const UniformChoice choice = selection_.choice_for(id);
-  Attributes attributes;
-  if (const std::optional<Route> own = choice.forwarded()) choice.unpack(*own, attributes);
-  return attributes.has(Community::blackhole);
 }
 
 void KernelTable::catch_up(PrefixGroup group) {

@@ -15,6 +15,7 @@
 #include "core/fib/latches.hpp"
 #include "core/fib/nexthop_pool.hpp"
 #include "core/fib/own_links.hpp"
+#include "core/fib/own_prefixes.hpp"
 #include "core/policy/guarded_prefixes.hpp"
 #include "core/selection/selection.hpp"
 
@@ -114,6 +115,8 @@ class KernelTable : public TableObserver {
   [[nodiscard]] std::optional<std::string_view> rule_against(PrefixId id) const;
 
   [[nodiscard]] const Resolver& resolver() const { return resolver_; }
+  void remember_routed(const Address& hop) { resolver_.remember_routed(hop); }
+  void note_arp_answers(const std::map<Gateway, bool>& answers);
   // The sources whose routes must be decided again. Call it after advance().
   std::set<Slot> take_changed_costs() { return resolver_.take_changed_costs(); }
 
@@ -190,6 +193,23 @@ class KernelTable : public TableObserver {
     std::vector<Write> writes;
   };
 
+  using Paths = std::array<PathId, page_size>;
+
+  static PrefixMask places_with(PathId path, const Paths& paths, PrefixMask among) {
+    PrefixMask found = 0;
+    for (const unsigned place : SetBits{among}) found |= paths.at(place) == path ? bit(place) : 0;
+    return found;
+  }
+  // Calls `visit(path, places)` for each path that those places have.
+  static void for_each_path(const Paths& paths, PrefixMask places, const auto& visit) {
+    while (places != 0) {
+      const PathId path = paths.at(lowest_bit(places));
+      const PrefixMask alike = places_with(path, paths, places);
+      places &= ~alike;
+      visit(path, alike);
+    }
+  }
+
   [[nodiscard]] const Page& at(PageId page) const;
   Page& grow_to(PageId page);
   [[nodiscard]] PrefixGroup find(const Prefix& prefix) const;
@@ -201,19 +221,16 @@ class KernelTable : public TableObserver {
   static PathId dead_end_of(Route route);  // `none` if it leads somewhere
   void assess(PrefixGroup group);
   void assess(const Choice& choice);
+  void compare(const Choice& choice);
   void note_fate(PathId path, PrefixGroup group, bool stays, const OfferedHops& wanted);
   [[nodiscard]] PrefixMask blocking_in(PrefixGroup group) const;
   [[nodiscard]] PrefixMask spared_in(const Page& page) const;
   PrefixMask keep_out(const Choice& choice, PrefixMask right);
   Overlaps find_overlaps(PrefixGroup group, Route best);
-  PrefixMask left_to_the_host(PrefixGroup own);
-  void warn_of_guess(const Prefix& own, bool discards);
   void log_left_out(const Prefix& prefix, std::string_view why);
-  [[nodiscard]] bool asks_to_discard(PrefixId id) const;  // for an own prefix
   void catch_up(PrefixGroup group);
   void note_news(PageId page);
   void report_standings();
-  void reassess_own_within(const Prefix& wider);
   void reassess_all();
   void reassess_broken();
   [[nodiscard]] PrefixMask broken_in(const Page& page) const;
@@ -226,6 +243,16 @@ class KernelTable : public TableObserver {
   void retry_refused(Instant now);
   void probe_refused_gateways();
 
+  static bool is_originated(const Choice& choice);
+  // Visits the parts of a choice that we originate, each with the routes that the kernel goes by.
+  void for_each_forwarding(const Choice& choice,
+                           const std::function<void(const Choice&)>& visit) const;
+  bool is_in_a_customers_route(PrefixId id);
+  PrefixMask left_to_wider_routes(PrefixGroup own);
+  void reassess_own_within(PrefixGroup wider);
+  void warn_of_guess(const Prefix& own, bool discards);
+  [[nodiscard]] bool asks_to_discard(PrefixId id) const;  // for an own prefix
+
   void give_up_inherited(const Prefix& prefix);
   void claim_inherited(PrefixGroup group);
   [[nodiscard]] bool has_unproven_route(const Prefix& prefix, bool until_corrected) const;
@@ -233,8 +260,9 @@ class KernelTable : public TableObserver {
   [[nodiscard]] bool can_end_adoption() const;
 
   [[nodiscard]] bool has_room() const;
-  std::optional<PathId> wanted_path(const Choice& choice);
+  std::optional<PathId> wanted_path(const Choice& choice, PathId before);
   void write_choice(const Choice& choice, KernelBatch& batch, Flight& flight);
+  void write_places(const Choice& choice, PrefixMask places, KernelBatch& batch, Flight& flight);
   void request(const Prefix& prefix, PathId before, PathId after, bool doubtful,
                std::vector<RouteRequest>& requests) const;
   void note_yielding(PrefixId id, RouteRequest& request);
@@ -267,11 +295,13 @@ class KernelTable : public TableObserver {
   OwnLinks::Neighbors neighbors_;
   std::map<Slot, Address> outward_sessions_;
   OwnLinks own_links_;
+  OwnPrefixes own_prefixes_{selection_};
   CallerRoutes callers_;
   InstallRules install_{config_.install, nullptr};
   std::shared_ptr<const RoaTable> roas_;
   std::map<Slot, std::shared_ptr<GuardedPrefixes>> guarded_;
   std::set<bool> guesses_logged_;  // by their outcome
+  bool has_warned_of_customer_ = false;
   bool must_survey_ = false;
   bool must_review_exemptions_ = false;
   OwnLinks::Exemptions exempted_;  // for which our table has a route

@@ -4,12 +4,11 @@
 
 namespace kestrel {
 
-void NexthopPool::inherit(std::span<const std::vector<Gateway>> paths,
-                          std::vector<NexthopId> objects) {
+void NexthopPool::inherit(std::span<const InheritedPath> paths, std::vector<NexthopId> objects) {
   assert(paths_.size() == std::to_underlying(first_inherited));
-  for (const std::vector<Gateway>& gateways : paths) {
-    inherited_.push_back({gateways});
-    paths_.push_back({.object = inline_nexthop, .alive = !gateways.empty(), .is_open = false});
+  for (const InheritedPath& path : paths) {
+    inherited_.push_back(path);
+    paths_.push_back({.object = inline_nexthop, .alive = !path.gateways.empty(), .is_open = false});
   }
   for (const NexthopId id : objects) ids_.reserve(id);
   inherited_objects_ = std::move(objects);
@@ -26,7 +25,7 @@ bool NexthopPool::inherited_leads_to(PathId id, const OfferedHops& wanted) const
     return std::ranges::any_of(
         wanted, [&](const OfferedHop& hop) { return resolver_.gateway(hop) == gateway; });
   };
-  const auto& [gateways, leaver] = inherited_[index_of_inherited(id)];
+  const auto& [gateways, group, leaver] = inherited_[index_of_inherited(id)];
   return at(id).alive && !leaving_.contains(leaver) && std::ranges::all_of(gateways, is_wanted);
 }
 

@@ -10,8 +10,6 @@ using enum NexthopRequest::Action;
 
 namespace {
 
-// How much of the table Linux may walk when a link loses its carrier: about 2 s.
-constexpr std::size_t most_routes_walked = 16'000'000;
 constexpr std::size_t worth_of_a_path = 4096;  // in changed routes, towards the next review
 
 constexpr auto is_alive = [](const auto& hop) { return hop->alive; };
@@ -23,7 +21,7 @@ bool is_among(const OfferedHops& hops, const OfferedHop& hop) {
 }  // namespace
 
 PathId NexthopPool::path_for(const OfferedHops& ecmp_set, const std::optional<OfferedHop>& backup,
-                             Branch branch) {
+                             Branch branch, PathId before) {
   const std::shared_ptr<Hop> best = hop_for(ecmp_set.front());
   if (!best) return PathId::none;
   const Slot payer = payer_among(ecmp_set, backup);
@@ -31,12 +29,13 @@ PathId NexthopPool::path_for(const OfferedHops& ecmp_set, const std::optional<Of
   Team hops = team_for(best, ecmp_set, backup, may_add_group);
   const bool is_as_wanted = !hops.is_inline && hops.all.size() == (backup ? 2 : 1);
   hops.branch = is_as_wanted && ecmp_set.size() == 1 ? branch : Branch::none;
+  const Descent descent = hops.ecmp_size > 1 ? choose_layout(hops, before, payer) : Descent{};
   const auto is_new = [&] { return !path_ids_.contains(hops); };
   if (hops.branch != Branch::none && is_new() && !has_room(latched_.size(), most_latches))
     hops.branch = Branch::none;
   if (hops.is_group() && !may_add_group && is_new()) hops = {{best}, 1};
   const auto found = path_ids_.find(hops);
-  return found == path_ids_.end() ? add_path(hops, payer) : found->second;
+  return found == path_ids_.end() ? add_path(hops, payer, descent) : found->second;
 }
 
 NexthopPool::Team NexthopPool::team_for(const std::shared_ptr<Hop>& best,
@@ -68,14 +67,14 @@ Slot NexthopPool::payer_among(const OfferedHops& ecmp_set,
   return backup && hops_of(*backup) > hops_of(most) ? backup->source : most.source;
 }
 
-PathId NexthopPool::add_path(const Team& hops, Slot payer) {
+PathId NexthopPool::add_path(const Team& hops, Slot payer, Descent descent) {
   if (free_paths_.empty()) {
     free_paths_.push_back(PathId{static_cast<std::uint32_t>(paths_.size())});
     paths_.emplace_back();
   }
   const PathId id = path_ids_[hops] = free_paths_.back();
   free_paths_.pop_back();
-  Path& path = at(id) = {.hops = hops, .payer = payer};
+  Path& path = at(id) = {.hops = hops, .payer = payer, .descent = descent};
   path.object = hops.is_inline ? inline_nexthop : hops.all.front()->alone;
   if (hops.branch != Branch::none) {
     path.object = path.latch = ids_.take();
@@ -516,6 +515,8 @@ NexthopRequest NexthopPool::group_request(const Path& path) {
   for (const std::shared_ptr<Hop>& hop : path.hops.ecmp_set())
     request.ecmp_set.push_back(hop->member);
   if (const Hop* backup = path.hops.backup()) request.backup = backup->member;
+  request.model = path.descent.model;
+  request.filler = path.hops.all.front()->alone;
   return request;
 }
 

@@ -44,6 +44,9 @@ enum class Branch : std::size_t { none };
 // a group, removing it *tips* just that path to its backup. Without a backup, the routes point at
 // the latch itself, and a tip gives it another gateway.
 //
+// Routes with the same next hops share a group only if they also have the same *layout*: the same
+// buckets for each next hop. A route whose ECMP set changes gets a group modeled on its last one.
+//
 // An *inherited* path stands for routes of an earlier run. Only its gateways are known, and no
 // route is ever written to it.
 //
@@ -55,15 +58,22 @@ class NexthopPool {
   static constexpr std::size_t most_latches = 128;  // those of closed paths too
   static constexpr PathId first_inherited{std::to_underlying(PathId::unreachable) + 1};
 
+  struct InheritedPath {
+    std::vector<Gateway> gateways;  // that carry its traffic
+    NexthopId group{};
+    NexthopId leaver{};  // the gateways hold only when the kernel has removed this
+  };
+
   explicit NexthopPool(Resolver& resolver) : resolver_{resolver} {}
 
   void take_ids_from(NexthopRange range) { ids_ = NexthopIds{range}; }
 
   void set_replacements_walk(bool walk) { replacements_walk_ = walk; }
 
-  // `none` if the first does not resolve. Retain the path before the next collect().
+  // `none` if the first does not resolve. Retain the path before the next collect(), and keep
+  // `before`, where the route is now, until the next take_requests().
   PathId path_for(const OfferedHops& ecmp_set, const std::optional<OfferedHop>& backup,
-                  Branch branch);
+                  Branch branch, PathId before = PathId::none);
   void retain(PathId id) {
     ++at(id).users;
     ++changes_since_review_;
@@ -97,7 +107,7 @@ class NexthopPool {
   void drop_if_stranded(PathId id);  // if its only next hop is lost
 
   // Call before any path is made. Their ids go up from `first_inherited`.
-  void inherit(std::span<const std::vector<Gateway>> paths, std::vector<NexthopId> objects);
+  void inherit(std::span<const InheritedPath> paths, std::vector<NexthopId> objects);
   [[nodiscard]] bool is_inherited(PathId id) const {
     return index_of_inherited(id) < inherited_.size();
   }
@@ -128,6 +138,8 @@ class NexthopPool {
   void doubt_all();
 
   [[nodiscard]] bool has_requests() const;
+  // One that takes the kernel milliseconds to make, during which a failover would wait.
+  [[nodiscard]] bool has_unwritten_modeled_group() const;
   // Drops the paths that no route uses any more. True if routes may now want other paths.
   bool collect();
   // The requests that move groups to their backups. They go before all the others.
@@ -135,6 +147,16 @@ class NexthopPool {
   std::vector<NexthopRequest> take_requests();
 
  private:
+  // How much of the table Linux may walk when a link loses its carrier: about 2 s.
+  static constexpr std::size_t most_routes_walked = 16'000'000;
+
+  // Names a layout by its history. Only the kernel knows the buckets themselves.
+  enum class Layout : std::uint64_t { fresh };
+  // What a group's layout was made from.
+  struct Descent {
+    NexthopId model;
+    Layout layout;
+  };
   struct Hop {
     OfferedHop name;
     Gateway gateway;
@@ -152,6 +174,7 @@ class NexthopPool {
     std::size_t ecmp_size = 0;
     Branch branch = Branch::none;
     bool is_inline = false;
+    Layout layout = Layout::fresh;
 
     [[nodiscard]] std::span<const std::shared_ptr<Hop>> ecmp_set() const {
       return {all.data(), ecmp_size};
@@ -163,9 +186,12 @@ class NexthopPool {
     [[nodiscard]] bool hangs_on_one_link() const {
       return ecmp_size == 1 && all.front()->gateway.interface == all.back()->gateway.interface;
     }
+    [[nodiscard]] bool has_members_of(const Team& other) const {
+      return ecmp_size == other.ecmp_size && all == other.all;
+    }
     bool operator<(const Team& other) const {
-      return std::tie(ecmp_size, branch, is_inline, all) <
-             std::tie(other.ecmp_size, other.branch, other.is_inline, other.all);
+      return std::tie(ecmp_size, branch, is_inline, all, layout) <
+             std::tie(other.ecmp_size, other.branch, other.is_inline, other.all, other.layout);
     }
   };
   enum class Tip : std::uint8_t { none, asked, done };
@@ -178,10 +204,7 @@ class NexthopPool {
     bool alive = true;
     bool is_open = true;
     Tip tip = Tip::none;
-  };
-  struct InheritedPath {
-    std::vector<Gateway> gateways;  // that carry its traffic
-    NexthopId leaver{};             // which holds only when the kernel has removed this
+    Descent descent{};
   };
   struct Spending {
     std::size_t hops = 0;
@@ -198,7 +221,7 @@ class NexthopPool {
   Team team_for(const std::shared_ptr<Hop>& best, const OfferedHops& ecmp_set,
                 const std::optional<OfferedHop>& backup, bool may_add_hops);
   Slot payer_among(const OfferedHops& ecmp_set, const std::optional<OfferedHop>& backup);
-  PathId add_path(const Team& hops, Slot payer);
+  PathId add_path(const Team& hops, Slot payer, Descent descent);
   bool has_room(std::size_t used, std::size_t most);
   void note_room(std::size_t used, std::size_t most);
   void release(const std::shared_ptr<Hop>& hop);
@@ -215,6 +238,11 @@ class NexthopPool {
   void drop_path(PathId id);
   [[nodiscard]] static NexthopRequest group_request(const Path& path);
   [[nodiscard]] PathId group_with(NexthopId object) const;
+
+  static Layout layout_after(Layout layout, const Team& hops);
+  [[nodiscard]] NexthopId sharing_group_of(PathId id) const;  // if it has several sharers
+  bool can_afford_another_layout(Slot payer);
+  Descent choose_layout(Team& hops, PathId before, Slot payer);
 
   static std::uint32_t index_of_inherited(PathId id) {
     return std::to_underlying(id) - std::to_underlying(first_inherited);

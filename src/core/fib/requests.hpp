@@ -49,6 +49,16 @@ struct NexthopRequest {
   NexthopId backup{};               // if there is one, it takes over when the last of them has gone
   NexthopId latch{};                // if there is one, the backup also takes over when it has gone
   bool is_inherited = false;        // a removal of what an earlier run made
+  NexthopId model{};   // a group whose flows keep their next hops in this new one, if they can
+  NexthopId filler{};  // a gateway outside the group, which holds its buckets while they are dealt
+
+  // Of a group, in the kernel's order.
+  [[nodiscard]] std::vector<NexthopId> members() const {
+    std::vector<NexthopId> all = ecmp_set;
+    if (latch != no_nexthop) all.push_back(latch);
+    if (backup != no_nexthop) all.push_back(backup);
+    return all;
+  }
 };
 
 struct RouteRequest {

@@ -6,6 +6,9 @@
 namespace kestrel {
 namespace {
 
+constexpr std::size_t most_remembered = 4096;  // or a neighbor could fill the memory
+constexpr std::size_t most_sought = 32;        // or its link with ARP requests
+
 // As 0.0.0.0/1 and 2000::/3 are.
 bool is_by_part_of_a_default(const NetworkView& view, const Address& address,
                              const Gateway& gateway) {
@@ -20,9 +23,13 @@ bool has_another_source_at(const auto& sources, const Address& address, Slot sou
   });
 }
 
+bool is_ipv4_over_ipv6(const Sender& sender, const Address& hop) {
+  return sender.address.family() == Family::ipv6 && hop.family() == Family::ipv4 &&
+         hop.is_routable();
+}
+
 bool may_stand_for(const Sender& sender, const Address& hop) {
-  return sender.forwards && sender.address.family() == Family::ipv6 &&
-         hop.family() == Family::ipv4 && hop.is_routable();
+  return sender.forwards && is_ipv4_over_ipv6(sender, hop);
 }
 
 }  // namespace
@@ -37,6 +44,7 @@ std::shared_ptr<const NextHopCosts> Resolver::add_source(Slot source, const Send
 void Resolver::revive(const Address& address) {
   once_routed_.erase(address);
   fallen_.erase(address);
+  ++revision_;
 }
 
 bool Resolver::move_source(Slot source, unsigned link) {
@@ -54,19 +62,60 @@ void Resolver::remove_source(Slot source) {
   changed_costs_.erase(source);
   forget_hops(source);
   std::set<Address> still_fallen;
-  for (const auto& [hop, resolution] : known_) still_fallen.insert(fallen_.extract(hop.address));
+  std::map<Address, unsigned> still_answering;
+  for (const auto& [hop, resolution] : known_) {
+    still_fallen.insert(fallen_.extract(hop.address));
+    still_answering.insert(answering_.extract(hop.address));
+  }
+  answering_ = std::move(still_answering);
   fallen_ = std::move(still_fallen);
 }
 
 // The subnet of the sender's own link comes and goes with its session, and so says nothing.
+bool Resolver::was_routed(const Address& hop, const Resolution& resolution) const {
+  return hop.is_routable() && !resolution.was_on_senders_link &&
+         (resolution.is_specific || fallen_.contains(hop));
+}
+
 void Resolver::remember_routed_hops(Slot source) {
-  constexpr std::size_t most = 4096;  // or a neighbor could fill the memory
   for (const auto& [hop, resolution] : known_) {
-    if (hop.source == source && hop.address.is_routable() && !resolution.was_on_senders_link &&
-        (resolution.is_specific || fallen_.contains(hop.address)) && once_routed_.size() < most &&
+    if (hop.source == source && was_routed(hop.address, resolution) &&
         !has_another_source_at(sources_, hop.address, source))
-      once_routed_.insert(hop.address);
+      remember_routed(hop.address);
   }
+}
+
+void Resolver::remember_routed(const Address& hop) {
+  if (once_routed_.size() < most_remembered) once_routed_.insert(hop);
+}
+
+std::set<Address> Resolver::routed_hops() const {
+  std::set<Address> hops = once_routed_;
+  for (const auto& [hop, resolution] : known_) {
+    if (hops.size() >= most_remembered) break;
+    if (was_routed(hop.address, resolution)) hops.insert(hop.address);
+  }
+  return hops;
+}
+
+std::set<Gateway> Resolver::sought_gateways() const {
+  std::set<Gateway> gateways;
+  for (const auto& [address, link] : answering_) gateways.insert({address, link});
+  for (const auto& [hop, resolution] : known_) {
+    if (!has_sought_any_ || gateways.size() >= most_sought) break;
+    if (resolution.is_sought) gateways.insert({hop.address, sources_.at(hop.source).sender.link});
+  }
+  return gateways;
+}
+
+bool Resolver::note_arp_answer(const Gateway& gateway, bool answers) {
+  if (answers) return answering_.emplace(gateway.address, gateway.interface).second;
+  return answers_arp(gateway.address, gateway.interface) && answering_.erase(gateway.address) > 0;
+}
+
+bool Resolver::answers_arp(const Address& hop, unsigned link) const {
+  const auto found = answering_.find(hop);
+  return found != answering_.end() && found->second == link;
 }
 
 bool Resolver::set_rules(const std::vector<NeighborConfig>& neighbors) {
@@ -100,6 +149,7 @@ bool Resolver::forget_surplus(Slot source, std::size_t routes) {
 
 void Resolver::forget_hops(Slot source) {
   std::erase_if(known_, [&](const auto& entry) { return entry.first.source == source; });
+  ++revision_;
 }
 
 std::optional<Gateway> Resolver::gateway(const OfferedHop& hop) {
@@ -135,12 +185,14 @@ std::vector<Slot> Resolver::refresh() {
       affected.push_back(hop.source);
   }
   refused_ = std::move(still_refused);
+  std::erase_if(answering_, [&](const auto& found) { return !view_.has_carrier(found.second); });
   return affected;
 }
 
 void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
   const Sender& sender = sources_.at(hop.source).sender;
-  auto& [gateway, is_specific, is_usable, discards, was_on_senders_link] = resolution;
+  auto& [gateway, is_specific, is_usable, discards, was_on_senders_link, is_sought] = resolution;
+  ++revision_;
   // Losing the subnet of the sender's own link is no fall.
   if (gateway == Gateway{hop.address, sender.link} && stands_for_the_sender(hop))
     is_specific = false;
@@ -164,6 +216,9 @@ void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
   if (!gateway && !has_fallen(hop.address))
     gateway = view_.resolve(hop.address, hop.link_local, sender, Defaults::used);
   if (stands_for_the_sender(hop)) gateway = Gateway{sender.address, sender.link};
+  is_sought = must_ask_for(hop);
+  has_sought_any_ |= is_sought;
+  if (is_found_by_arp(hop)) gateway = Gateway{hop.address, sender.link};
   is_usable = gateway && !refused_.contains(*gateway);
   discards = !gateway && view_.discards(hop.address);
   if (gateway) note_cost(hop, *gateway);
@@ -172,10 +227,24 @@ void Resolver::resolve(const OfferedHop& hop, Resolution& resolution) {
 // By RFC 4271 §6.3, an adjacent eBGP neighbor's next hop is on its link. If the session runs over
 // IPv6, the neighbor cannot tell that our end lacks its IPv4 subnet.
 bool Resolver::stands_for_the_sender(const OfferedHop& hop) const {
+  return sources_.at(hop.source).sender.forwards && is_stray(hop) && !has_fallen(hop.address);
+}
+
+// An internal neighbor may name any router of our AS, so it cannot stand in.
+bool Resolver::must_ask_for(const OfferedHop& hop) const {
+  const Sender& sender = sources_.at(hop.source).sender;
+  return sender.is_internal && is_stray(hop) && view_.resolves_addresses(sender.link);
+}
+
+bool Resolver::is_found_by_arp(const OfferedHop& hop) const {
+  return answers_arp(hop.address, sources_.at(hop.source).sender.link) && must_ask_for(hop);
+}
+
+bool Resolver::is_stray(const OfferedHop& hop) const {
   const Sender& sender = sources_.at(hop.source).sender;
   const Address& address = hop.address;
-  if (!may_stand_for(sender, address) || !view_.has_carrier(sender.link) ||
-      !view_.is_unknown(address) || has_fallen(address))
+  if (!is_ipv4_over_ipv6(sender, address) || !view_.has_carrier(sender.link) ||
+      !view_.is_unknown(address))
     return false;
   const auto way = view_.route_to(address, Defaults::used);
   return !(way && way->gateway.interface == sender.link) &&
@@ -186,7 +255,8 @@ bool Resolver::stands_for_the_sender(const OfferedHop& hop) const {
 // A next hop on one of our links costs nothing, whatever the metric of the link's subnet. An
 // adjacent router's loopback has a route of its own, and that has a cost.
 void Resolver::note_cost(const OfferedHop& hop, const Gateway& gateway) {
-  const bool needs_no_route = gateway.address == hop.link_local || stands_for_the_sender(hop);
+  const bool needs_no_route =
+      gateway.address == hop.link_local || stands_for_the_sender(hop) || is_found_by_arp(hop);
   const bool is_on_link = gateway.address == hop.address || needs_no_route;
   const auto route = needs_no_route ? std::nullopt : view_.route_to(hop.address, Defaults::used);
   const bool has_cost = route && (!is_on_link || (route->prefix == Prefix::host(hop.address) &&

@@ -31,6 +31,9 @@ struct OfferedHop {
 // A next hop that has lost a more specific route is dead, whatever a default route says. That is
 // remembered beyond the sessions that named it, since a reflector's return says nothing of the
 // router behind it. Only a session with that very address shows that the default reaches it.
+//
+// An IPv4 next hop from a session over IPv6 is a *stray* if the host has no route for it. It may be
+// on the session's link, in a subnet that only the other end has.
 class Resolver {
  public:
   explicit Resolver(const NetworkView& view) : view_{view} {}
@@ -61,6 +64,10 @@ class Resolver {
     const auto found = known_.find(hop);
     return found != known_.end() && found->second.discards;
   }
+  [[nodiscard]] bool has_no_way_to(const OfferedHop& hop) const {
+    const auto found = known_.find(hop);
+    return found != known_.end() && !found->second.gateway;
+  }
   // Call when the view has changed. Returns the sources with a next hop that has begun or ceased
   // to resolve.
   std::vector<Slot> refresh();
@@ -74,6 +81,15 @@ class Resolver {
   // the source's offers must then be resolved again, which brings back those still in use.
   bool forget_surplus(Slot source, std::size_t routes);
 
+  // It grows whenever the answers to the next two may change.
+  [[nodiscard]] std::uint64_t revision() const { return revision_; }
+  // Those that are to take no default route after a restart, by remember_routed().
+  [[nodiscard]] std::set<Address> routed_hops() const;
+  // Where internal neighbors' strays may be. One that answers ARP there resolves to that.
+  [[nodiscard]] std::set<Gateway> sought_gateways() const;
+  void remember_routed(const Address& hop);
+  bool note_arp_answer(const Gateway& gateway, bool answers);  // true if refresh() must follow
+
   // For a handover. One with a specific route counts as fallen, in case it loses that in the pause.
   template <typename Archive>
   void carry(Archive& archive) {
@@ -86,6 +102,7 @@ class Resolver {
     addresses.assign(once_routed_.begin(), once_routed_.end());
     archive("next hop of an ended session?", addresses);
     if (Archive::is_loading) once_routed_.insert(addresses.begin(), addresses.end());
+    archive("next hop that answers ARP?", answering_);
   }
 
  private:
@@ -100,14 +117,20 @@ class Resolver {
     bool is_usable = false;
     bool discards = false;
     bool was_on_senders_link = false;  // when it was last specific
+    bool is_sought = false;
   };
 
   [[nodiscard]] bool has_fallen(const Address& hop) const {
     return fallen_.contains(hop) || once_routed_.contains(hop);
   }
+  [[nodiscard]] bool was_routed(const Address& hop, const Resolution& resolution) const;
   void remember_routed_hops(Slot source);
   void forget_hops(Slot source);
   void resolve(const OfferedHop& hop, Resolution& resolution);
+  [[nodiscard]] bool answers_arp(const Address& hop, unsigned link) const;
+  [[nodiscard]] bool must_ask_for(const OfferedHop& hop) const;
+  [[nodiscard]] bool is_found_by_arp(const OfferedHop& hop) const;
+  [[nodiscard]] bool is_stray(const OfferedHop& hop) const;
   [[nodiscard]] bool stands_for_the_sender(const OfferedHop& hop) const;
   void note_cost(const OfferedHop& hop, const Gateway& gateway);
 
@@ -117,6 +140,9 @@ class Resolver {
   std::set<Address> fallen_;       // they have lost a specific route
   std::set<Address> once_routed_;  // they had one during a session that has ended
   std::set<std::shared_ptr<const Filter>> rules_;
+  std::map<Address, unsigned> answering_;  // strays, with their links
+  bool has_sought_any_ = false;
+  std::uint64_t revision_ = 0;
   std::set<Gateway> refused_;
   std::set<Slot> changed_costs_;
 };

@@ -273,4 +273,16 @@ NexthopMessage read_nexthop(const nlmsghdr& message) {
   return result;
 }
 
+NexthopId read_bucket_owner(const nlmsghdr& message) {
+  NexthopId owner{};
+  const auto keep = [](const nlattr* attribute, void* found) {
+    if (mnl_attr_get_type(attribute) == NHA_RES_BUCKET_NH_ID)
+      *static_cast<NexthopId*>(found) = NexthopId{mnl_attr_get_u32(attribute)};
+    return MNL_CB_OK;
+  };
+  const Bytes bucket = Fields<nhmsg>{payload_of(message)}[NHA_RES_BUCKET];
+  mnl_attr_parse_payload(bucket.data(), bucket.size(), keep, &owner);
+  return owner;
+}
+
 }  // namespace kestrel::kernel

@@ -53,5 +53,6 @@ std::optional<RpFilterSetting> read_rp_filter(const nlmsghdr& message);
 // One that has just failed to answer ARP or NDP.
 std::optional<Gateway> read_unreachable_gateway(const nlmsghdr& message);
 NexthopMessage read_nexthop(const nlmsghdr& message);
+NexthopId read_bucket_owner(const nlmsghdr& message);
 
 }  // namespace kestrel::kernel

@@ -113,7 +113,7 @@ class Heir {
     for (const NexthopId id : object.nexthop.members) members[id] = objects_[id].nexthop.gateway;
     std::vector<Gateway> in_use;
     for (const NexthopId id : members_in_use(object)) in_use.push_back(members[id]);
-    return inheritance_->add_group(std::move(members), std::move(in_use));
+    return inheritance_->add_group(object.id, std::move(members), std::move(in_use));
   }
 
   const FibConfig& config_;

@@ -56,4 +56,25 @@ std::optional<Exit> exit_of(Netlink& netlink, const Flow& flow) {
   return exit;
 }
 
+std::optional<bool> probe_gateway(Netlink& netlink, const Gateway& gateway) {
+  const auto start = [&](std::uint16_t type, std::uint16_t flags, std::uint8_t use) {
+    netlink.start<ndmsg>(type, flags) = {
+        .ndm_family = static_cast<std::uint8_t>(socket_domain(gateway.address.family())),
+        .ndm_ifindex = static_cast<int>(gateway.interface),
+        .ndm_flags = use};
+    netlink.put(NDA_DST, gateway.address);
+  };
+  unsigned state = NUD_NONE;
+  start(RTM_GETNEIGH, 0, 0);
+  netlink.ask([&](const nlmsghdr& message) {
+    state = static_cast<const ndmsg*>(mnl_nlmsg_get_payload(&message))->ndm_state;
+  });
+  if (state == NUD_PERMANENT) return true;  // which the next request would undo
+  start(RTM_NEWNEIGH, NLM_F_CREATE, NTF_USE);
+  netlink.finish(0);
+  netlink.commit();
+  if (state == NUD_NONE || state == NUD_INCOMPLETE) return std::nullopt;
+  return state != NUD_FAILED;
+}
+
 }  // namespace kestrel::kernel

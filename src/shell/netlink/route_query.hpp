@@ -28,4 +28,7 @@ bool has_host_route(Netlink& netlink, const Flow& flow);
 // The paths of the route that it picks. None if that leads nowhere.
 std::vector<OtherRoute> route_picked_for(Netlink& netlink, const Address& address);
 
+// Whether it has answered ARP or NDP, if Linux knows. Linux then asks again, if that is due.
+std::optional<bool> probe_gateway(Netlink& netlink, const Gateway& gateway);
+
 }  // namespace kestrel::kernel

@@ -19,7 +19,6 @@ namespace {
 
 constexpr std::uint16_t only_create = NLM_F_CREATE | NLM_F_EXCL;
 constexpr std::uint16_t create_or_replace = NLM_F_CREATE | NLM_F_REPLACE;
-constexpr std::uint8_t ecmp_weight = 255;
 
 bool has_object(const RouteRequest& route) {
   return route.via != no_nexthop && route.via != discard_nexthop && route.via != inline_nexthop;
@@ -63,24 +62,6 @@ void start_route(Netlink& netlink, std::uint16_t type, std::uint16_t flags, rtms
   netlink.put_value(RTA_PRIORITY, place.metric);
 }
 
-// A resilient group deals out its buckets by weight, and again when a member goes, by our request
-// or with its link's carrier. A lone bucket goes to the member at which the running weight reaches
-// half. So a backup gets none beside the ECMP members, or beside both a member and its latch.
-// The latch gets the bucket, since a connected socket keeps its route until that object is freed.
-std::vector<nexthop_grp> members_of(const NexthopRequest& group) {
-  const auto member = [](NexthopId id, std::uint8_t weight) {
-    return nexthop_grp{.id = std::to_underlying(id),
-                       .weight = static_cast<std::uint8_t>(weight - 1)};
-  };
-  if (group.latch != no_nexthop)
-    return {member(group.ecmp_set.front(), 2), member(group.latch, 3), member(group.backup, 4)};
-  std::vector<nexthop_grp> members;
-  members.reserve(group.ecmp_set.size() + 1);
-  for (const NexthopId id : group.ecmp_set) members.push_back(member(id, ecmp_weight));
-  if (group.backup != no_nexthop) members.push_back(member(group.backup, 1));
-  return members;
-}
-
 void put_encapsulation(Netlink& netlink, const Gateway& gateway, std::uint16_t for_type,
                        std::uint16_t for_attributes) {
   const Bytes bytes{gateway.encapsulation};
@@ -106,13 +87,6 @@ void put_inline_gateway(Netlink& netlink, const RouteRequest& route) {
   netlink.put_value(RTA_VIA, via);
 }
 
-// With 128 or more, a backup beside the last member would be due half a bucket, and so get one.
-std::uint16_t buckets_for(std::size_t ecmp_size) {
-  constexpr std::size_t most = 127;
-  static_assert(FibConfig::widest_multipath <= most);
-  return static_cast<std::uint16_t>(ecmp_size == 1 ? 1 : most - most % ecmp_size);
-}
-
 }  // namespace
 
 // With `protocol = 186`, FRR's routes have our number too.
@@ -122,17 +96,6 @@ bool is_ours(const OtherRoute& route, const FibConfig& config) {
     return NexthopRange::of(route.nexthop).number < NexthopRange::count;
   return route.metric == config.metric_for(route.prefix.family()) ||
          route.metric >= unreachable_metric;
-}
-
-// The reverse of members_of(), for a group that may have lost some.
-std::vector<NexthopId> members_in_use(const NexthopMessage& group) {
-  const std::vector<NexthopId>& members = group.nexthop.members;
-  std::vector<NexthopId> ecmp_set;
-  for (std::size_t index = 0; index < members.size(); ++index) {
-    if (group.weights[index] == ecmp_weight) ecmp_set.push_back(members[index]);
-  }
-  if (ecmp_set.empty()) ecmp_set.push_back(members.size() == 3 ? members[1] : members.back());
-  return ecmp_set;
 }
 
 void put_nexthop_removal(Netlink& netlink, NexthopId id) {
@@ -223,19 +186,14 @@ int Writer::apply(const NexthopRequest& wanted) {
   // An object that is gone took its routes along, so it must not come back unnoticed.
   const std::uint16_t flags = created_.contains(wanted.id) ? NLM_F_REPLACE : only_create;
   if (flags == NLM_F_REPLACE && is_in_place(wanted)) return 0;
-  const auto is_ours = [&](NexthopId id) { return created_.contains(id); };
   switch (wanted.action) {
     case NexthopRequest::Action::set_gateway:
       put_gateway(wanted, flags, RTNH_F_ONLINK);
       break;
     case NexthopRequest::Action::set_group:
-      if (!std::ranges::all_of(wanted.ecmp_set, is_ours)) return ENETUNREACH;
-      for (const NexthopId id : {wanted.backup, wanted.latch}) {
-        if (id != no_nexthop && !is_ours(id)) return ENETUNREACH;
-      }
-      put_group(wanted, flags);
-      break;
+      return write_group(wanted);
     case NexthopRequest::Action::remove:
+      dealt_.erase(wanted.id);
       if (created_.erase(wanted.id) == 0 && !wanted.is_inherited) return 0;
       put_nexthop_removal(netlink_, wanted.id);
       break;
@@ -284,10 +242,7 @@ int Writer::send_one() {
 // Asking is quick, whereas even a replacement that changes nothing may walk the table.
 bool Writer::is_in_place(const NexthopRequest& wanted) {
   if (wanted.action == NexthopRequest::Action::remove) return false;
-  std::vector<NexthopId> members;
-  if (wanted.action == NexthopRequest::Action::set_group) {
-    for (const nexthop_grp& member : members_of(wanted)) members.push_back(NexthopId{member.id});
-  }
+  const std::vector<NexthopId> members = wanted.members();
   const std::optional<NexthopMessage> found = find(wanted.id);
   return found && found->protocol == config_.protocol && found->nexthop.members == members &&
          (!members.empty() || found->nexthop.gateway == wanted.gateway);
@@ -316,20 +271,6 @@ void Writer::put_gateway(const NexthopRequest& wanted, std::uint16_t flags,
   netlink_.put_value(NHA_OIF, wanted.gateway.interface);
   netlink_.put(NHA_GATEWAY, wanted.gateway.address);
   put_encapsulation(netlink_, wanted.gateway, NHA_ENCAP_TYPE, NHA_ENCAP);
-}
-
-void Writer::put_group(const NexthopRequest& wanted, std::uint16_t flags) {
-  netlink_.start<nhmsg>(RTM_NEWNEXTHOP, flags).nh_protocol = config_.protocol;
-  const std::vector<nexthop_grp> members = members_of(wanted);
-  netlink_.put_value(NHA_ID, wanted.id);
-  netlink_.put(NHA_GROUP, Bytes{reinterpret_cast<const std::uint8_t*>(members.data()),
-                                members.size() * sizeof(nexthop_grp)});
-  netlink_.put_value<std::uint16_t>(NHA_GROUP_TYPE, NEXTHOP_GRP_TYPE_RES);
-  const std::size_t settings = netlink_.begin_nest(NHA_RES_GROUP);
-  netlink_.put_value(NHA_RES_GROUP_BUCKETS, buckets_for(wanted.ecmp_set.size()));
-  // Or a busy bucket would ignore a tip.
-  netlink_.put_value<std::uint32_t>(NHA_RES_GROUP_IDLE_TIMER, 0);
-  netlink_.end_nest(settings);
 }
 
 void Writer::put_route(const RouteRequest& wanted, const KernelBatch& batch,

@@ -1,8 +1,12 @@
 #pragma once
 
+#include <linux/nexthop.h>
+
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
 
 #include "core/config/config.hpp"
+#include "core/fib/buckets.hpp"
 #include "core/fib/network_view.hpp"
 #include "shell/netlink/messages.hpp"
 #include "shell/netlink/netlink.hpp"
@@ -34,7 +38,10 @@ class Writer {
   int send_one();  // the request that was just put. Returns its error
   void send_rule(std::uint16_t type, const CallersRule& rule);
   void put_gateway(const NexthopRequest& wanted, std::uint16_t flags, unsigned gateway_flags);
-  void put_group(const NexthopRequest& wanted, std::uint16_t flags);
+  int write_group(const NexthopRequest& wanted);
+  Buckets buckets_from_model(const NexthopRequest& wanted);
+  std::vector<NexthopId> bucket_owners(NexthopId group);
+  int send_group(NexthopId id, std::span<const nexthop_grp> members, std::size_t buckets);
   DeadEndIds make_dead_ends(const KernelBatch& batch);
   void put_route(const RouteRequest& wanted, const KernelBatch& batch, unsigned gateway_flags);
 
@@ -43,6 +50,7 @@ class Writer {
   DeadEndIds dead_ends_{};  // those that the batch at hand can use
   // An id that someone else holds is never replaced, removed or pointed at.
   boost::unordered_flat_set<NexthopId, std::hash<NexthopId>> created_;
+  std::map<NexthopId, std::vector<NexthopId>> dealt_;  // the first owners of each group's buckets
 };
 
 // Requests that the sweep needs as well. Call Netlink::finish() after them.

@@ -345,6 +345,21 @@ TEST(KernelTable, AWithdrawnEcmpMemberIsCorrectedBeforeNewRoutesAreAdded) {
   EXPECT_EQ(router.forwarding(4999), "10.0.0.1");
 }
 
+TEST(KernelTable, RoutesThatLoseAnEcmpMemberAndRegainItShareOneGroupAgain) {
+  Router router{200, 3};
+  for (Slot source = 1; source <= 3; ++source) router.offer(source, 0, 200);
+  router.settle();
+  for (PrefixId id = 0; id < 100; ++id) {
+    const auto source = static_cast<Slot>(1 + id % 3);
+    router.offer(source, id, id + 1, false);
+    router.settle();
+    ASSERT_EQ(router.kernel.groups.size(), 2);
+    router.offer(source, id, id + 1);
+    router.settle();
+    ASSERT_EQ(router.kernel.groups.size(), 1);
+  }
+}
+
 TEST(KernelTable, TrafficLeavesASuspectLinkAndReturnsToIt) {
   Router router{2};
   router.offer(1, 0, 2);

@@ -61,7 +61,7 @@ class ModelKernel {
       if (groups.contains(object) && !ways.contains(object)) {
         Inheritance::Members members;
         for (const NexthopId id : groups.at(object)) members[id] = last_named_.at(gateways.at(id));
-        ways[object] = found->add_group(std::move(members), gateways_for(prefix));
+        ways[object] = found->add_group(object, std::move(members), gateways_for(prefix));
       }
       found->add_route(
           prefix, ways.contains(object) ? ways[object] : found->way_through(gateways_for(prefix)));
