@@ -86,6 +86,10 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
   const DecidingRule rule = deciding_rule(router, route, received, prefix_of(router, entry));
   if (!route.is_accepted()) return "rejected: " + why_rejected(route, rule);
   std::string outcome = outcome_of(entry, route, router.settings().meds.compares_all);
+  if (const auto best = entry.installed(); router.kernel() != nullptr && best && best->is_own() &&
+                                           prefix_of(router, entry).length() == 0 &&
+                                           route == entry.without_own_routes().forwarded())
+    outcome += ", but the kernel forwards by it";
   if (route.is_own()) {
     const auto cause = cause_of_origination(router, prefix_of(router, entry));
     if (cause) outcome += ": " + *cause;
