@@ -61,7 +61,7 @@ def test_unused_space_goes_to_a_provider_that_a_reload_added(network: Network, b
 
 @pytest.mark.parametrize("stray, far_asn", [
     pytest.param("172.16.9.1/24", 64501, id="subnet"),
-    pytest.param("172.16.9.1/24", 64500, id="ibgp", marks=known_bug("bug 220")),
+    pytest.param("172.16.9.1/24", 64500, id="ibgp"),
     pytest.param("172.16.9.1/32", 64501, id="control")])
 def test_an_ipv4_subnet_at_one_end_loses_all_ipv4(network: Network, stray: str,
                                                   far_asn: int) -> None:
@@ -84,5 +84,4 @@ def test_an_ipv4_subnet_at_one_end_loses_all_ipv4(network: Network, stray: str,
     wait_equal(lambda: doors_taken(far.host, PREFIX, doors), ({"cable"}, 0))
     near.host.ip(f"address add {stray} dev cable1")
     time.sleep(3)
-    with symptom():
-        assert doors_taken(far.host, PREFIX, doors) == ({"cable"}, 0)
+    assert doors_taken(far.host, PREFIX, doors) == ({"cable"}, 0)
