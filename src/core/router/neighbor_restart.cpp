@@ -58,6 +58,7 @@ void Neighbor::begin_help(bool was_cut, Instant now) {
   help_ = std::make_unique<RestartHelp>(std::move(*help));
   ++history_.graceful_restarts;
   for (const Slot slot : slots_) parts_.rib.stale_routes().mark(slot, older_until);
+  for (const Slot slot : slots_) parts_.rib.expire_unreachable_routes(slot);
   report_state();
   note_heard(now);
   expire_stale_routes(help_->families);

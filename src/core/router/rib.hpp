@@ -32,6 +32,7 @@ class Rib {
   // Its offers must then be dropped, or marked as stale. With stale ones it may be added again, and
   // keeps its import profile.
   void end_session(Slot slot, Instant now);
+  void expire_unreachable_routes(Slot slot);  // the stale ones whose next hops do not resolve
   void drop_offers(Slot slot);
   void note_heard(Slot slot, Instant now) { table_.sources[slot].last_heard = now; }
   void set_internal_role(Slot slot, bool is_reflector_client, bool may_offer_spares);

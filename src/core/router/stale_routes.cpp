@@ -43,6 +43,15 @@ void StaleRoutes::expire(Slot source, Family family) {
   });
 }
 
+void StaleRoutes::expire_if(Slot source, const std::function<bool(Offer)>& is_dead) {
+  if (!has(source)) return;
+  Marks& marks = sources_.at(source);
+  marks.stale.for_each([&](RowId row) {
+    const OfferId offer = table_.offer_of(source, row);
+    if (offer != OfferId::none && is_dead(table_.offers[offer])) marks.expired.add(row);
+  });
+}
+
 Instant StaleRoutes::expire_older(Slot source, Instant now) {
   const auto found = sources_.find(source);
   if (found == sources_.end() || found->second.deadlines.empty()) return never;

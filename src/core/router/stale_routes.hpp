@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "core/decision/installer.hpp"
@@ -20,6 +21,7 @@ class StaleRoutes : private RowFollower {
   void mark(Slot source, Instant older_until);
   // remove_expired() will take them, unless they are announced again first.
   void expire(Slot source, Family family);
+  void expire_if(Slot source, const std::function<bool(Offer)>& is_dead);
   // Those whose deadlines have come. Returns the next deadline.
   Instant expire_older(Slot source, Instant now);
   void forget(Slot source) { sources_.erase(source); }
