@@ -14,6 +14,13 @@ namespace {
 
 constexpr std::size_t prefixes_in_a_slice = 4096;
 
+Prefix prefix_or_host_in(std::string_view word) {
+  if (word.contains('/')) return config::parse_prefix(word);
+  const std::optional<Address> host = Address::parse(word);
+  if (!host) throw CommandError{"{} is neither an address nor a prefix", config::excerpt(word)};
+  return Prefix::host(*host);
+}
+
 // Checks every line, and only then changes routes. Both go a slice at a time.
 class Bulk {
  public:
@@ -81,7 +88,9 @@ class Bulk {
   void read_slice() {
     lines_.visit_some(input_->unread, [this](std::string_view line) {
       try {
-        stage(config::bare_entry(line));
+        // Block lists have `;` comments.
+        line = config::bare_entry(line.substr(0, line.find(';')));
+        if (!line.empty()) stage(line);
       } catch (const CommandError& error) {
         throw config::Error{error.what()};  // which gains the line's number
       }
@@ -98,7 +107,7 @@ class Bulk {
   }
 
   void stage(std::string_view line) {
-    const Prefix prefix = config::parse_prefix(config::take_word(line));
+    const Prefix prefix = prefix_or_host_in(config::take_word(line));
     if (!staged_.announces()) {
       config::parse_own_attributes(line);
       stage_withdrawal(prefix);
