@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "core/router/router.hpp"
+#include "shell/config_file/error.hpp"
 #include "shell/io/log.hpp"
 #include "shell/io/socket_address.hpp"
 #include "shell/io/system_error.hpp"
@@ -130,6 +131,21 @@ bool has_namesake_elsewhere(const SessionConfig& neighbor, const Config& config)
            return other.session.address == neighbor.address &&
                   other.session.interface != neighbor.interface;
          });
+}
+
+std::vector<std::string> warnings_of_absent_interfaces(const Config& config) {
+  std::vector<std::string> warnings;
+  std::set<std::string_view> seen;
+  for (const NeighborConfig& neighbor : config.neighbors) {
+    const std::string& name = neighbor.session.interface;
+    if (name.empty() || !neighbor.enabled || !seen.insert(name).second) continue;
+    if (if_nametoindex(name.c_str()) != 0 || errno != ENODEV) continue;
+    const bool is_pattern = name.find_first_of("*?[") != std::string::npos;
+    warnings.push_back(fmt::format(
+        "neighbor {}: this host has no interface {}{}", neighbor.name, config::excerpt(name),
+        is_pattern ? "; name each interface, since patterns are not supported" : ""));
+  }
+  return warnings;
 }
 
 Link LinkLookup::link_of(int socket, const Router& router) {

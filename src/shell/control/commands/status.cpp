@@ -1,5 +1,7 @@
 #include "shell/control/commands/status.hpp"
 
+#include <net/if.h>
+
 #include "shell/control/text/record.hpp"
 
 namespace kestrel::control {
@@ -15,6 +17,14 @@ Record text_or_null(const char* text) { return text == nullptr ? Record{} : Reco
 const char* state_of(const Neighbor& neighbor) {
   if (neighbor.is_restarting() && !neighbor.is_established()) return "restarting";
   return to_string(neighbor.session().state(Clock::now()));
+}
+
+// Nothing is tried on an unnumbered link that does not exist, so its session has no error.
+std::string last_error_of(const Neighbor& neighbor) {
+  const std::string& link = neighbor.config().session.interface;
+  const bool is_absent = !link.empty() && !neighbor.is_established() &&
+                         if_nametoindex(link.c_str()) == 0 && errno == ENODEV;
+  return is_absent ? "this host has no interface " + link : neighbor.session().last_error();
 }
 
 Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>& backlogs) {
@@ -55,7 +65,7 @@ Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>&
       {"last_down_ns", unix_ns(history.last_down)},
       {"updates_received", history.updates_received},
       {"updates_sent", history.sent.updates},
-      {"last_error", session.last_error()}};
+      {"last_error", last_error_of(neighbor)}};
 }
 
 Record names_of(PerFamily<bool> families) {
