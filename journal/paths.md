@@ -12,8 +12,8 @@ Failover had to stay independent of the table's size, also when every sharer goe
 | the resilient group that already held a primary and its backup, with more buckets | chosen. One kind of group serves both |
 
 Linux deals out buckets by weight, rounded to the nearest. Sharers weigh 255 and the backup 1, so beside
-one last sharer the backup is due 1/256 of the buckets, which rounds to none if there are at most 127. The count is the largest multiple
-of the number of sharers within that. Hence the limit of 64 sharers, at one bucket each.
+one last sharer the backup is due 1/256 of the buckets, which rounds to none if there are at most 127. Hence the limit of 64 sharers.
+The count and the sharers' weights have since changed, so that [flows stay in place](keeping-flows.md).
 
 Sharers are sorted, so a set has one group whichever of them is the best.
 

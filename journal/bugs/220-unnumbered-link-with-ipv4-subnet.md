@@ -28,3 +28,7 @@ Over iBGP the next hop may be a dead router's, so the sender must not stand in f
 | The sender gives an IPv6 next hop to a Kestrel that does not reflect | The same, since `set_next_hop` replaces only a next hop of its own family. And an import rule that tests the IPv4 next hop rejected every route |
 
 The receiver cannot tell the sender's own address from a third party's, and the sender cannot tell that the subnet is missing. A fix needs one of them to say so, which BGP has no field for.
+
+**The fix over iBGP** asks the link. The receiver has Linux send ARP requests for such a next hop on the session's link, and takes it to be there while it answers. A third party elsewhere does not answer, and keeps the default route.
+At most 32 are sought, every 8 s at length. The tests are in `test_next_hops_are_known_not_guessed.py`.
+It cannot help on a tunnel without ARP, or where the end that lacks the subnet runs other software.

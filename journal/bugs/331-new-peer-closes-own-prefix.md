@@ -31,3 +31,15 @@ The host and the file are the same in both. So the guess is still wrong for a pr
 | for a peer too | 3, all with the whole prefix discarded |
 
 None can pass all. The marked `provider` case and the unmarked control of `test_unused_space_goes_to_a_provider_that_a_reload_added` have the same route and the same silent provider inside it, and ask for opposite results.
+
+**Two ways without a guess** were tried with real packets ([the script](../experiments/unused_space.py)). One follows the wider route, but drops what comes back over its link. The other would send a probe, and discard if that came back.
+The table gives the packets lost of 64 for used space, and how often our router forwarded one packet for unused space.
+
+| the wider route leads to | follow | discard | drop what comes back |
+| --- | --- | --- | --- |
+| our firewall, whose default leads back | 0 lost, 33 turns | 64 lost | 0 lost, 1 turn |
+| our firewall on the provider's link | 0 lost, 32 turns | 64 lost | **64 lost** |
+| a peer | 33 turns | 0 turns | 1 turn |
+| a peer that returns it by another provider | 21 turns | 0 turns | **21 turns** |
+
+Dropping what comes back closes the whole prefix in a network that works today. A probe comes back in all four, as the first column shows, so it would close both firewalls' prefixes. Neither was built into the daemon, and the two cases stay open.

@@ -11,8 +11,8 @@ A next hop in the subnet of the sender's own link is not remembered, since that 
 
 **Test:** `tests/system/kernel/test_reset_revives_a_lost_next_hop.py`.
 
-**Cost:** Whoever replaces specific routes by a default on purpose can no longer use a reset. A route that covers the routers' addresses does it at once, and so does a restart.
-A fresh daemon cannot know what the IGP once had, so a restart still revives the next hop. At most 4,096 next hops are remembered while they lack a route or a session, so that a neighbor cannot fill the memory.
+**Cost:** Whoever replaces specific routes by a default on purpose can no longer use a reset. A route that covers the routers' addresses does it at once.
+At most 4,096 next hops are remembered while they lack a route or a session, so that a neighbor cannot fill the memory.
 
 **An earlier patch** did this only for iBGP, and never freed a place among the 4,096.
 
@@ -23,4 +23,7 @@ The tests are `test_next_hop_stays_dead_beside_its_session.py` and `test_reset_r
 **An attempt at the restart** needed no memory: an iBGP neighbor's next hop takes the default route only while a session with its very address is up ([the patch](../experiments/guesses-about-the-host.patch)).
 It passed the marked test. But it makes every reflected route unusable on a router that reaches the other borders by its default alone, which c543695c's manual allows.
 Of the 62 other cases that were run, which have iBGP and a default route in their files, the two of `test_plan_changes_resolution.py` failed for that.
-A fresh daemon sees the same host and the same UPDATE in both networks, so no rule can be right for both. That is **still open**, and `test_restart_revives_a_lost_next_hop` is marked.
+A fresh daemon sees the same host and the same UPDATE in both networks, so no rule can be right for both.
+
+**The fix for the restart** gives it the memory. The next hops that have had a specific route are kept in a file beside the control socket, which the service now preserves. A reboot that empties `/run` still forgets them.
+Nexthop objects could have held them, but a stop promises to leave none. The test is in `test_next_hops_are_known_not_guessed.py`.

@@ -1,0 +1,14 @@
+# Announcing a part of a customer's prefix discarded its traffic
+
+**Found by:** a model trying Kestrel as an operator would.
+
+**Cause:** An own prefix got an `unreachable` route unless a wider route of the host led inward. No learned route counted.
+
+**Fix:** It gets none while the nearest wider route in the kernel is a customer's. An index of own prefixes by /16 or /32 finds them when such a route comes or goes.
+If the customer is at another of our routers, that router would send the packets back by our longer route. So they follow only once it originates the part too, and the log says so until then.
+`discard_unused = true` and BLACKHOLE still discard.
+
+**Test:** `tests/system/kernel/test_own_routes_discard_no_traffic.py`.
+
+**Tried and dropped:** forwarding by the customer's route when we originate the very same prefix. It worked with real packets. But any customer that announced one of our prefixes then drew its unused space,
+and the simulator's check that an own route wins in the kernel failed in 50 of 160 seeds. The manual says that case is discarded.

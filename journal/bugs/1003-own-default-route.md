@@ -1,0 +1,14 @@
+# An originated default route discarded traffic, and went to providers
+
+**Found by:** a model trying Kestrel as an operator would.
+
+**Cause:** It was an own prefix like any other. It beat the provider's default, became an `unreachable` route, and could go to everyone.
+
+**Fix:** It is still the installed route, so customers get it as before. But the kernel gets the best default route from another AS, or none. It goes to no provider or peer, from our other routers either.
+
+A test with two routers showed a further fault. At LOCAL_PREF 400 it displaced the provider's default at the other router, which then withdrew the only route that we could forward by. It now has LOCAL_PREF 0 on iBGP.
+The kernel never follows another router's originated default from a router that has its own, since the two would loop.
+
+**Rejected:** letting it lose to any learned default, as the generated one does. Customers without `default_route` would have lost it whenever a provider sent one.
+
+**Test:** `tests/system/kernel/test_own_routes_discard_no_traffic.py`.

@@ -1,0 +1,57 @@
+# Keeping flows in place
+
+When one of four anycast servers withdrew, 66% of the other servers' flows moved, and 85% with eight. BIRD and FRR move 22 to 28%.
+Groups were already resilient, but each set of next hops got a new group, with another number of buckets.
+
+## Options
+
+Only the last was built. The others were reasoned about.
+
+| option | outcome |
+| --- | --- |
+| Change the group's members in place | It serves only when all of a group's routes change alike. Prefixes that part ways need a copy anyway, and a replaced group in use costs a walk of the table |
+| Make the buckets a function of the set, by rendezvous hashing | It needs no history. But Linux deals a lost member's buckets by its own rule, so those flows would all move twice, and 120 buckets would be shared unevenly by chance |
+| Model Linux's dealing in the core | The order in which a lost carrier removes members would have to be guessed, and an earlier run's groups would have to be read anyway |
+| **Read the last group's buckets from the kernel, and make a new group like it** | chosen. One mechanism serves withdrawals, lost sessions, parted prefixes, upgrades and graceful restarts. Failover is still one request |
+
+## Writing buckets
+
+Linux has no request that sets a bucket. But it goes through the buckets in order, and gives those of a member with too many to the last member with too few.
+So the writer starts with a filler that holds them all, and replaces the unused group several times, with weights that equal the wanted counts.
+
+That costs time. From a withdrawal or an announcement to the new route, on a heavily loaded machine, the median of 80 changes was:
+
+| servers | before | now |
+| --- | --- | --- |
+| 4 | 2.0 ms | 5.9 ms |
+| 16 | 0.8 ms | 19.5 ms |
+| 64 | 2.4 ms | 14.2 ms |
+
+A batch therefore ends at its first such group, so that a failover never waits behind hundreds.
+
+## Weights
+
+With equal weights, Linux's rounding depends on a member's position, so removing one of more than 16 can take a bucket from another. Weights in proportion to the buckets prevent that at any width.
+
+**A wrong guess** was that this would be enough. Linux then gives most to those that have most. In a model of 300 random histories of lost sessions, the busiest server came to have 1.05 times its share in a farm of 8,
+1.33 times in one of 16, and 5.1 times in one that had shrunk from 64. The unit test showed it, and two looser bounds failed too before the cause was mended.
+The next group now passes on some of the buckets that Linux has just dealt. Those flows had lost their server a moment before, and may move a second time. Shares now stay within two buckets of even in that test.
+
+## Sharing groups
+
+The core names a layout by its history, and routes share a group only if they share that. A route that undoes its last change returns to the group that it left, if that still exists.
+Without that, each flap would leave another group behind. Since each group is a walk of the table when its last member goes, further layouts stop at 16 million routes walked for a neighbor, or at 2,048 groups.
+
+## Result
+
+With 6,000 flows and each server leaving in turn, none of the other flows moved with 4 servers, nor with 8 in six runs of seven. The seventh showed 2% once. It ran at idle priority under a load of 450,
+and the script takes a sample that may span a change. That is the likely cause, but it was not traced. About 140 random changes among 3, 8 and 24 servers, sampled only once the daemon had settled, moved none.
+An upgrade from e0211dd8 moved none either.
+
+Failover with 900,000 routes is as it was. These are three alternating runs of `bench/forwarding` on three cores of a busy machine, in milliseconds.
+
+| failure | e0211dd8 | now |
+| --- | --- | --- |
+| one of two sharers falls silent, from its last BFD packet | 557, 488, 555 | 555, 564, 557 |
+| a primary falls silent, from detection | 14, 17, 11 | 25, 13, 11 |
+| a primary loses its carrier | 6, 5, 9 | 6, 6, 5 |
