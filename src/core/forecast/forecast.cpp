@@ -60,15 +60,13 @@ Link likely_link(const Router& router, const SessionConfig& session) {
   return link;
 }
 
-Reflector future_reflector(const SessionFate& fate) {
+bool will_reflect(const SessionFate& fate) {
   if (!fate.successor || !fate.neighbor->is_established() ||
       !fate.successor->session.negotiates_meds)
-    return Reflector::none;
+    return false;
   const Connection& connection = *fate.neighbor->session().established();
   const Agreement& agreement = connection.agreement;
-  return reflector_kind(agreement, agreement.tells_who_reflects()
-                                       ? connection.neighbor_reflects
-                                       : agreement.theirs.reflects == true);
+  return agreement.tells_who_reflects() ? connection.neighbor_reflects : agreement.theirs.reflects == true;
 }
 
 // With a neighbor that takes all that we offer.
@@ -100,9 +98,7 @@ Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate
                    std::shared_ptr<const RoaTable> roas)
     : router_{router}, settings_{router.settings()}, on_move_{std::move(on_move)} {
   settings_.config = std::move(candidate);
-  Reflector reflector = Reflector::none;
-  for (const SessionFate& fate : fates()) reflector = std::max(reflector, future_reflector(fate));
-  settings_.meds = {*settings_.config, reflector};
+  settings_.meds = {*settings_.config, std::ranges::any_of(fates(), will_reflect)};
   has_takers_of_paths_ =
       has_takers_of_paths(router.config()) || has_takers_of_paths(*settings_.config);
   if (roas) settings_.roas = std::move(roas);

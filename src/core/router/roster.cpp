@@ -312,8 +312,8 @@ bool Roster::sighted(const std::string& interface, const Address& address, Insta
 }
 
 Instant Roster::run_timers(Instant now) {
-  const auto is_gone = [this](const auto& entry) {
-    const Neighbor* reflector = at(entry.first);
+  const auto is_gone = [this](Slot slot) {
+    const Neighbor* reflector = at(slot);
     return reflector == nullptr || (!reflector->is_established() && !reflector->is_restarting());
   };
   if (std::erase_if(reflectors_, is_gone) != 0) review_meds(nullptr);
@@ -333,10 +333,8 @@ void Roster::neighbor_up(const Neighbor& neighbor) {
 }
 
 void Roster::reflecting_changed(const Neighbor& neighbor) {
-  const Connection& connection = *neighbor.session().established();
-  const Reflector kind = reflector_kind(connection.agreement, connection.neighbor_reflects);
-  if (kind != Reflector::none) {
-    reflectors_[neighbor.slot()] = kind;
+  if (neighbor.session().established()->neighbor_reflects) {
+    reflectors_.insert(neighbor.slot());
   } else if (reflectors_.erase(neighbor.slot()) == 0) {
     return;
   }
@@ -350,9 +348,7 @@ void Roster::neighbor_down(const Neighbor& neighbor) {
 
 // Returns whether the decision has changed.
 bool Roster::take_med_stance() {
-  Reflector kind = Reflector::none;
-  for (const auto& [slot, its] : reflectors_) kind = std::max(kind, its);
-  const MedStance next{*parts_.settings.config, kind};
+  const MedStance next{*parts_.settings.config, !reflectors_.empty()};
   const MedStance before = std::exchange(parts_.settings.meds, next);
   if (before.compares_all == next.compares_all && before.removes == next.removes) return false;
   parts_.rib.set_med_rule(next.compares_all, next.removes);

@@ -96,7 +96,7 @@ class Roster : private NeighborObserver {
   Instant next_expiry_ = never;
   std::set<Asn> unpooled_;  // whose clients from a range have come or gone
   Instant next_pooling_;
-  std::map<Slot, Reflector> reflectors_;  // the established neighbors that say so
+  std::set<Slot> reflectors_;  // the established neighbors that say so
   std::uint64_t revision_ = 0;
   bool is_shut_ = false;
 };

@@ -15,8 +15,7 @@ constexpr std::uint8_t capabilities_parameter = 2;
 constexpr std::uint8_t long_form_marker = 255;  // RFC 9072
 constexpr std::uint32_t catalogs_magic = 0x4b524750;
 constexpr std::uint8_t catalogs_length = 5;
-constexpr std::uint32_t meds_magic = 0x4b52464c;      // KRFL
-constexpr std::uint32_t old_meds_magic = 0x4b4d4544;  // KMED
+constexpr std::uint32_t meds_magic = 0x4b52464c;  // KRFL
 constexpr std::uint8_t meds_length = 5;
 constexpr std::uint8_t reflects_flag = 1;
 constexpr std::uint16_t restarted_flag = 0x8000;
@@ -181,12 +180,8 @@ class OpenDecoder {
         read_add_path(value, open_.add_path);
         break;
       case Capability::meds:
-        if (value.rest().size() >= meds_length) {
-          const std::uint32_t magic = value.u32();
-          const bool reflects = (value.u8() & reflects_flag) != 0;
-          if (magic == meds_magic) open_.reflects = reflects;
-          if (magic == old_meds_magic) open_.is_old_reflector = reflects;
-        }
+        if (value.rest().size() >= meds_length && value.u32() == meds_magic)
+          open_.reflects = (value.u8() & reflects_flag) != 0;
         break;
       case Capability::catalogs:
         if (value.rest().size() >= catalogs_length && value.u32() == catalogs_magic) {
@@ -244,10 +239,6 @@ Buffer encode_capabilities(const Open& open) {
     out.append(value.bytes());
   }
   if (open.reflects.has_value()) {
-    // Without this, 0.3.1 would hide its MEDs from us. We never ask it to compare them all.
-    begin(Capability::meds, meds_length);
-    out.u32(old_meds_magic);
-    out.u8(0);
     begin(Capability::meds, meds_length);
     out.u32(meds_magic);
     out.u8(*open.reflects ? reflects_flag : 0);

@@ -47,7 +47,6 @@ struct Open {
   bool has_other_version = false;  // of the capability for catalogs. Only read, never sent
   std::optional<RestartCapability> restart{};
   PerFamily<AddPath> add_path{};
-  bool is_old_reflector = false;  // see router/med_rule.hpp. Only read, never sent
 
   [[nodiscard]] bool is_from_kestrel() const { return catalogs || has_other_version; }
   [[nodiscard]] bool restarts_gracefully() const { return restart && restart->lists_a_family(); }
