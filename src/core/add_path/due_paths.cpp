@@ -46,7 +46,7 @@ std::span<const DuePath> DuePaths::find(RowId row, PrefixGroup& ids) {
     const Contest contest{table_, offers, first_of(ids)};
     const auto take = [&](Column column) {
       const OfferId offer = contest.id_at(column);
-      return is_wanted(offer) && may_have(offer) && add(offer, routes.installed, ids);
+      return is_wanted(offer) && may_have(offer) && add(offer, routes, ids);
     };
     choose_paths(contest.offers(), table_.sources, contest.column_of(routes.installed), profile,
                  family, std::cref(take));
@@ -145,15 +145,14 @@ SlotMask DuePaths::due_alike(RowId row, PrefixGroup ids, SlotMask among) const {
   return among;
 }
 
-bool DuePaths::add(OfferId offer, OfferId installed, PrefixGroup& ids) {
+bool DuePaths::add(OfferId offer, const Row& routes, PrefixGroup& ids) {
   if (count_ == paths_.size()) paths_.emplace_back();
   DuePath& path = paths_[count_];
   const auto earlier = std::span{paths_}.first(count_);
   // Two routes that leave as the same bytes are one path.
   const auto is_same = [&](const DuePath& other) { return other.cell.digest == path.cell.digest; };
   if (!encode(offer, ids, path) || std::ranges::any_of(earlier, is_same)) return false;
-  const SpareRank rank{table_, bank_, position_, installed,
-                       label_of(table_, installed, first_of(ids))};
+  const SpareRank rank{table_, bank_, position_, routes.offers(), routes.installed, first_of(ids)};
   const std::optional<std::uint32_t> ceiling = rank.ceiling_of(path, earlier, in_use_);
   if (!ceiling) return false;
   if (path.route.attributes().local_pref > ceiling) {

@@ -49,7 +49,7 @@ class DuePaths {
   bool is_new_ghost(OfferId offer, PrefixGroup& ids);
   [[nodiscard]] SlotMask sender_of(OfferId offer) const;
   [[nodiscard]] bool depends_on_us(const Row& routes, PrefixId id) const;
-  bool add(OfferId offer, OfferId installed, PrefixGroup& ids);
+  bool add(OfferId offer, const Row& routes, PrefixGroup& ids);
   bool encode(OfferId offer, PrefixGroup& ids, DuePath& path);
   void lower_local_pref(DuePath& path, std::uint32_t value) const;
   [[nodiscard]] Cell cell_for(const DuePath& path) const;

@@ -91,8 +91,11 @@ void PathSender::follow(const PathNews& news) {
     return;
   }
   if (table_.neighbor_of(news.staleness.source) == slot_ && takes_one_path()) {
-    // Without identifiers, the recipient's own offer counts only by being installed.
-    if (news.kind == offer) return;
+    // The recipient's own offer is no path of its, but the rank of its backup depends on it.
+    if (news.kind == offer) {
+      outdate({ids.page, ids.prefixes & held_.prefixes_in(ids.page)});
+      return;
+    }
     // A backup that becomes the installed route still works, but may have been sent lowered.
     for (const unsigned place : SetBits{ids.prefixes}) {
       const Cell cell = held_.at(prefix_id(ids.page, place), 0);

@@ -9,25 +9,34 @@ namespace kestrel {
 
 class SpareRank {
  public:
-  // For one recipient, and a prefix whose installed route has that label.
-  SpareRank(const Table& table, const Recipients& bank, unsigned position, OfferId installed,
-            Label label)
-      : table_{table}, bank_{bank}, position_{position}, installed_{installed}, label_{label} {}
+  // For one recipient, and the offers of one prefix. Without `example`, none may be labelled.
+  SpareRank(const Table& table, const Recipients& bank, unsigned position,
+            std::span<const OfferId> offers, OfferId installed, std::optional<PrefixId> example)
+      : table_{table},
+        bank_{bank},
+        position_{position},
+        offers_{offers},
+        installed_{installed},
+        example_{example} {}
 
   // The highest LOCAL_PREF for `path`, or nothing if even 0 is too high for it to be sent.
-  // `in_use` is scratch space.
   std::optional<std::uint32_t> ceiling_of(const DuePath& path, std::span<const DuePath> earlier,
-                                          Attributes& in_use) const;
+                                          Attributes& scratch) const;
 
  private:
-  // The preference that it must stay below, if any.
-  std::optional<std::uint32_t> behind_exit_in_use(const DuePath& path, Attributes& in_use) const;
+  [[nodiscard]] bool is_internal(OfferId offer) const;
+  [[nodiscard]] OfferId recipients_winner(OfferId backup) const;
+  // These two give the preference that the path must stay below, if any.
+  std::optional<std::uint32_t> behind_exit_in_use(const DuePath& path, Attributes& scratch) const;
+  std::optional<std::uint32_t> behind(OfferId winner, const DuePath& path,
+                                      Attributes& scratch) const;
 
   const Table& table_;
   const Recipients& bank_;
   unsigned position_;
+  std::span<const OfferId> offers_;
   OfferId installed_;
-  Label label_;
+  std::optional<PrefixId> example_;
 };
 
 }  // namespace kestrel

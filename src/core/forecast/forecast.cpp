@@ -66,7 +66,8 @@ bool will_reflect(const SessionFate& fate) {
     return false;
   const Connection& connection = *fate.neighbor->session().established();
   const Agreement& agreement = connection.agreement;
-  return agreement.tells_who_reflects() ? connection.neighbor_reflects : agreement.theirs.reflects == true;
+  return agreement.tells_who_reflects() ? connection.neighbor_reflects
+                                        : agreement.theirs.reflects == true;
 }
 
 // With a neighbor that takes all that we offer.
@@ -547,7 +548,7 @@ std::vector<Attributes> Forecast::paths_sent(const RankedRoutes& routes, const R
   if (routes.ids().empty() || (bank.all() & bit(position)) == 0) return paths;
   std::vector<OfferId> ids{routes.ids().begin(), routes.ids().end()};
   ids.insert(ids.end(), routes.others().begin(), routes.others().end());
-  const SpareRank rank{routes.table(), bank, position, ids.front(), {}};
+  const SpareRank rank{routes.table(), bank, position, ids, ids.front(), {}};
   std::vector<DuePath> due;
   const auto take = [&](Column column) {
     DuePath path;

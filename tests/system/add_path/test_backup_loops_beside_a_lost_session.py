@@ -1,12 +1,11 @@
-"""With `send_backup`, packets loop for as long as one iBGP session is down (promise 3).
+"""With `send_backup`, packets leave while one iBGP session is down (bug 926).
 
 Three borders stand in a line and form a full mesh between loopbacks. Each has a provider. The right
 one's path is the shortest, and the middle one's the longest. The operator disables the
 session between the middle and the right border. Every link and every exit still works.
 
-The middle border no longer hears of the best exit, and takes the left border's backup. The left one
-does not use that route. It sends the packets to the right border, by way of the middle one.
-Without `send_backup` the middle border takes its own provider, and every packet leaves.
+The middle border no longer hears of the best exit, and must take its own provider. If it took the
+left border's backup, that one would send the packets back, on their way to the right border.
 """
 
 import itertools
@@ -17,15 +16,12 @@ from harness.border import INSIDE, PREFIX, end_table
 from harness.cable import Cable
 from harness.kernel import interface_to
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker
 from harness.waiting import wait_equal, wait_for
 
 
-@pytest.mark.parametrize("sends_backup", [
-    pytest.param(True, id="trigger", marks=known_race("bug 926")),
-    pytest.param(False, id="control")])
+@pytest.mark.parametrize("sends_backup", [True, False], ids=["trigger", "control"])
 def test_packets_leave(network: Network, sends_backup: bool) -> None:
     left, middle, _ = routers = [Kestrel(network) for _ in range(3)]
     cables = [Cable(at + 1, routers[at].host, routers[at + 1].host) for at in range(2)]
@@ -57,5 +53,4 @@ def test_packets_leave(network: Network, sends_backup: bool) -> None:
     wait_for(lambda: ways()[1] in ("cable1", "eth0"), "another route at the middle border")
     for router in routers:
         router.wait_settled()
-    with symptom():
-        assert ways() == ["cable1", "eth0"]
+    assert ways() == ["cable1", "eth0"]
