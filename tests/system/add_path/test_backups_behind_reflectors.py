@@ -3,14 +3,11 @@
 Two borders send backups to the two reflectors of a cluster. The spare border has the shorter path.
 """
 
-import time
-
 import pytest
 
 from harness.border import INSIDE, PREFIX, end_table
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker
 from harness.waiting import wait_equal
@@ -77,15 +74,12 @@ def test_a_rule_that_is_being_rolled_out(network: Network, main: tuple[str, int 
     wait_equal(cluster.gateways, [cluster.spare.address, cluster.exits[1].address])
 
 
-@known_bug("bug 642, if a border's rule and a reflector's contradict each other")
-def test_a_rule_that_contradicts_the_borders(network: Network) -> None:
-    cluster = Cluster(network, ("provider", 50), ("provider", None))
+@pytest.mark.parametrize("add_path", [False, True])
+def test_a_rule_that_contradicts_the_borders(network: Network, add_path: bool) -> None:
+    cluster = Cluster(network, ("provider", 50), ("provider", None), add_path)
     cluster.start()
     cluster.prefer_main_at_one_reflector(200)
-    time.sleep(5)
-    gateways = cluster.gateways()
-    with symptom():
-        assert gateways != [cluster.spare.address, cluster.main.address]
+    wait_equal(cluster.gateways, [cluster.exits[0].address, cluster.main.address])
 
 
 @pytest.mark.parametrize("customers, peers", [(300, 200), (400, 300)])
@@ -104,7 +98,7 @@ def test_a_customers_backup_stays_ahead_of_a_peers_route(network: Network, custo
     wait_equal(provider.routes, {PREFIX: (64500, 64501, 64510, 64511)})
     wait_equal(lambda: sorted(route["preference"]
                               for route in cluster.main.query("show", "route", PREFIX)),
-               [peers, customers - 1, customers - 1, customers + 50])
+               [peers, customers, customers, customers + 50])
 
     cluster.exits[0].withdraw(PREFIX)
     wait_equal(provider.routes, {PREFIX: (64500, 64502, 64511)})
