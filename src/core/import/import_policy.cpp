@@ -98,14 +98,15 @@ bool has_discard_tags(const ImportProfile& profile, const Attributes& route) {
          has_tag(route, discard_tag(profile.own_asn));
 }
 
-// A neighbor with `ours` is of another make, which may have let our tags in from outside. What it
-// has reflected may be another Kestrel's, though.
+// Another make may have let our tags in from outside, so they count only where `ours` matches. What
+// it has reflected may be another Kestrel's, though.
 bool has_foreign_tags(const ImportProfile& profile, const Attributes& received,
                       PrefixClass prefix_class) {
-  if (!profile.defines_ours || received.path.empty() || received.originator ||
+  if (!profile.may_pass_foreign_tags || received.path.empty() || received.originator ||
       !has_customer_tag(received, profile.own_asn)) {
     return false;
   }
+  if (!profile.filter || !profile.filter->defines_ours()) return true;
   Attributes route = received;
   return !profile.filter->apply(route, prefix_class).is_ours;
 }
@@ -348,7 +349,8 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   const bool is_stripped =
       !received.opaque.empty() && profile.relationship != internal && !may_enter_the_as(received);
   if (assessment.rejection == Rejection::none &&
-      (profile.filter || profile.draining || is_stripped)) {
+      (profile.filter || profile.draining || is_stripped ||
+       (is_ours_ && profile.may_pass_foreign_tags))) {
     effective = &apply_filter(profile, received, prefix_class, assessment);
     has_well_known = std::ranges::any_of(effective->communities, is_well_known);
   }

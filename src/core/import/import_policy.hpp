@@ -31,7 +31,7 @@ struct ImportProfile {
   bool takes_blackholes = false;  // this customer's, or this internal neighbor's own
   PerFamily<bool> may_send_default_route{true, true};
   std::shared_ptr<const Filter> filter;
-  bool defines_ours = false;             // that filter does
+  bool may_pass_foreign_tags = false;    // it is an iBGP neighbor of another make
   std::shared_ptr<const RoaTable> roas;  // null unless the filter uses them
   // These two are for a route server's client.
   std::shared_ptr<const ServerPolicy> server;

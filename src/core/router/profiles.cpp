@@ -73,6 +73,12 @@ PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreemen
   return {has_extended_next_hop(agreement) ? std::optional{ipv6} : std::nullopt, ipv6};
 }
 
+// With `med = "standard"` in the AS, a Kestrel may lack them too.
+bool lacks_our_capabilities(const NeighborConfig& neighbor, const Agreement& agreement) {
+  return neighbor.session.negotiates_meds && !agreement.theirs.reflects.has_value() &&
+         !agreement.theirs.is_from_kestrel();
+}
+
 // RFC 4271 §5.1.3.
 std::optional<Address> forbidden_next_hop(const NeighborConfig& neighbor, const Link& link) {
   const Address& address = link.remote.address;
@@ -104,7 +110,8 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .takes_blackholes = takes_blackholes_from(*router.config, neighbor),
           .may_send_default_route = neighbor.may_send_default_route(),
           .filter = filter,
-          .defines_ours = filter && filter->defines_ours(),
+          .may_pass_foreign_tags =
+              (filter && filter->defines_ours()) || lacks_our_capabilities(neighbor, agreement),
           .roas = roas_for(router, filter.get()),
           .server = server,
           .next_hops = neighbor.next_hops,
@@ -168,7 +175,7 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
                       of.linger,
                       of.is_quarantined,
                       of.takes_blackholes,
-                      of.defines_ours,
+                      of.may_pass_foreign_tags,
                       of.may_send_default_route,
                       of.roas.get(),
                       bool{of.resolves_next_hop},

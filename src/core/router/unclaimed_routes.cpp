@@ -20,7 +20,7 @@ std::optional<std::string> UnclaimedRoutes::take_line(const Config& router) {
   is_logged_ = true;
   return fmt::format(
       "some of its routes, such as one {}, go to no provider or peer: `ours` does not match them, "
-      "and they lack the community {}:1:1",
+      "and no Kestrel has given them the community {}:1:1",
       example_, std::to_underlying(router.asn));
 }
 

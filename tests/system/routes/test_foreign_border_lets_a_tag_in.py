@@ -1,0 +1,38 @@
+"""With default settings, a tag that another make has let in makes no customer's route (bug 424)."""
+
+import pytest
+
+from harness import wire
+from harness.kestrel import Kestrel
+from harness.network import Network
+from harness.speaker import Speaker, start_with
+from harness.waiting import wait_equal
+
+OWN, OUTSIDERS, VICTIM = "1.0.1.0/24", "9.9.9.0/24", "9.9.8.8/32"
+TAGGED = {wire.LARGE_COMMUNITIES: wire.u32(64500, 1, 1)}
+REQUEST = {wire.COMMUNITIES: wire.u16(65535, 666),
+           wire.LARGE_COMMUNITIES: wire.u32(64500, 1, 1, 64500, 1, 666)}
+
+
+@pytest.mark.parametrize("capability, keys, is_believed", [
+    (b"", {}, False),
+    (b"", {"import": "mark"}, False),
+    (b"", {"ours.community": "64500:1:1"}, True),
+    (wire.capability(240, b"KRFL\0"), {}, True)], ids=["default", "rule", "ours", "kestrel"])
+def test_whose_tags_are_believed(network: Network, capability: bytes, keys: dict[str, str],
+                                 is_believed: bool) -> None:
+    kestrel = Kestrel(network)
+    kestrel.more_config = '[[policy.mark]]\nadd_communities = "7:7"\n'
+    border = Speaker(network, 64500).attach(kestrel, None, **keys)
+    border.capabilities += capability
+    provider = Speaker(network, 702).attach(kestrel, "provider", blackhole=True)
+    start_with(kestrel, border, provider)
+    border.announce(OUTSIDERS, path=[704], more=TAGGED)
+    border.announce(VICTIM, path=[704], more=REQUEST)
+    border.announce(OWN, more=TAGGED)
+    wait_equal(lambda: len(kestrel.routes()), 3)
+    kestrel.wait_settled()
+
+    assert set(kestrel.paths("advertised", provider.address)) == (
+        {OWN, OUTSIDERS, VICTIM} if is_believed else {OWN})
+    assert ("which discards" in kestrel.ctl("explain", VICTIM)) == is_believed
