@@ -25,7 +25,7 @@ const char* why_only_to_customers(const Table& table, OfferId offer) {
   const Relationship from = table.sources[table.offers[offer].source()].relationship;
   return from == Relationship::internal && !route.only_to_customer
              ? "an iBGP route goes to peers and providers only if its sender's `ours` matches it "
-               "or it carries OUR_ASN:1:1"
+               "or a Kestrel has given it OUR_ASN:1:1"
              : "only our own and customers' routes go to peers and providers";
 }
 
