@@ -100,7 +100,7 @@ def test_with_ours_an_outsiders_tags_count_for_nothing(network: Network, by_relo
         wire.LARGE_COMMUNITIES: wire.u32(64500, 1, 1, 64500, 1, 666)})
     wait_equal(lambda: len(border.client.routes()), 4)
     if by_reload:
-        assert TRANSIT in border.sent_up()
+        assert border.sent_up() == {OWN}
         border.kestrel.neighbors[0].update(BY_COMMUNITY)
         border.kestrel.reload()
     assert border.sent_up() == {OWN, CUSTOMERS}

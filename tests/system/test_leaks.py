@@ -188,6 +188,7 @@ def test_a_learned_blackhole_route_stays_inside(network: Network) -> None:
     border = Border(network)
     victim = Speaker(network, 704).attach(border.kestrel, "customer")
     internal = Speaker(network, 64500).attach(border.kestrel, None)
+    internal.capabilities += wire.capability(240, b"KRFL\0")  # as a Kestrel
     border.start(victim, internal)
     victim.announce(HOST, more={wire.COMMUNITIES: BLACKHOLE})
     victim.announce(PUBLIC)

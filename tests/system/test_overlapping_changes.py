@@ -60,6 +60,7 @@ def test_routes_leave_a_client_whose_rules_change_twice(network: Network) -> Non
 def test_a_removed_export_rule_ends_also_for_routes_that_change_meanwhile(network: Network) -> None:
     kestrel = Kestrel(network)
     tagging = Speaker(network, kestrel.asn).attach(kestrel, None)
+    tagging.capabilities += wire.capability(240, b"KRFL\0")  # as a Kestrel
     plain = Speaker(network, kestrel.asn).attach(kestrel, None)
     customer = Speaker(network, 64502).attach(kestrel, "customer", export="mark")
     kestrel.more_config = (

@@ -18,6 +18,7 @@ def is_passed_to_provider(network: Network, removed: str, communities: bytes) ->
     kestrel = Kestrel(network)
     kestrel.more_config = f'[[policy.scrub]]\nremove_communities = "{removed}"\n'
     inside = Speaker(network, 64500).attach(kestrel, None, **{"import": "scrub"})
+    inside.capabilities += wire.capability(240, b"KRFL\0")  # as a Kestrel
     provider = Speaker(network, 64501).attach(kestrel, "provider", blackhole=True)
     start_with(kestrel, inside, provider)
     inside.announce(HOST, path=[64502],

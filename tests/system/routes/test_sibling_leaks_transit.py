@@ -39,7 +39,7 @@ def test_sibling_leaks_transit_control(network: Network) -> None:
 
 def test_the_mark_follows_the_tag(network: Network) -> None:
     kestrel = Kestrel(network, 64500)
-    border = Speaker(network, 64500).attach(kestrel, None)
+    border = Speaker(network, 64500).attach(kestrel, None, **{"ours.community": "64500:1:1"})
     sibling = Speaker(network, 64510).attach(kestrel, "sibling")
     start_with(kestrel, border, sibling)
     for is_tagged in (True, False, True):
