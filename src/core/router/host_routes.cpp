@@ -2,11 +2,59 @@
 
 #include <fmt/format.h>
 
+#include <expected>
+
 namespace kestrel {
 namespace {
 
 // What `ip route add` sets by default and with `proto static`, and FRR's staticd.
 constexpr std::array<std::uint8_t, 3> static_protocols{3, 4, 196};
+
+// The attributes that the rule gives a prefix of the host, or why it leaves that out.
+std::expected<Attributes, std::string_view> redistributed(const Origination& rule,
+                                                          const Prefix& prefix) {
+  const Address address = prefix.address();
+  if (address.is_link_local() || address.is_loopback() || address.is_multicast() ||
+      Prefix{Address::ipv4(0xa9fe'0000), 16}.contains(prefix))  // RFC 3927 §2.7
+    return std::unexpected{"it is link-local, loopback or multicast"};
+  if (prefix.length() == 0 && !rule.takes_default_route[prefix.family()])
+    return std::unexpected{"no rule of the policy names the default route"};
+  Attributes attributes{.origin = Origin::incomplete};
+  if (rule.filter) {
+    const PrefixClass prefix_class = rule.filter->classify(prefix, attributes, nullptr);
+    if (!rule.filter->apply(attributes, prefix_class).accepted)
+      return std::unexpected{"the policy rejects it"};
+  }
+  return attributes;
+}
+
+// Empty if `from = "static"` takes the route.
+std::string_view why_not_static(const OtherRoute& route, const NetworkView& host) {
+  if (!host.is_main_or_own(route.table)) return "it is in another table";
+  if (route.throws) return "it is a throw route";
+  if (std::ranges::count(static_protocols, route.protocol) == 0)
+    return R"("static" takes only the routes of `ip route add` and of FRR's staticd)";
+  return !route.forwards || host.is_live(route) ? "" : "it does not work";
+}
+
+// The host's subnets and routes for the prefix that the rule could take, each with any fault.
+std::set<std::pair<std::string, std::string_view>> candidates_for(const Origination& rule,
+                                                                  const NetworkView& host,
+                                                                  const Prefix& prefix) {
+  std::set<std::pair<std::string, std::string_view>> found;
+  for (const auto* addresses : {&host.addresses(), &host.host_addresses()}) {
+    for (const LinkAddress& address : *addresses) {
+      if (rule.takes_connected && address.subnet == prefix)
+        found.emplace("this subnet", host.has_carrier(address.interface) ? "" : "its link is down");
+    }
+  }
+  for (const OtherRoute& route : host.routes()) {
+    if (rule.takes_static && route.prefix == prefix)
+      found.emplace(fmt::format("a route of protocol {}", route.protocol),
+                    why_not_static(route, host));
+  }
+  return found;
+}
 
 class Survey {
  public:
@@ -29,10 +77,7 @@ class Survey {
     }
     if (!rule.takes_static) return;
     for (const OtherRoute& route : host_.routes()) {
-      if (!host_.is_main_or_own(route.table) || route.throws ||
-          std::ranges::count(static_protocols, route.protocol) == 0)
-        continue;
-      if (!route.forwards || host_.is_live(route)) offer(rule, route.prefix, "static");
+      if (why_not_static(route, host_).empty()) offer(rule, route.prefix, "static");
     }
   }
 
@@ -52,17 +97,10 @@ class Survey {
   }
 
   void offer(const Origination& rule, const Prefix& prefix, std::string_view kind) {
-    const Address address = prefix.address();
-    if (address.is_link_local() || address.is_loopback() || address.is_multicast()) return;
-    if (Prefix{Address::ipv4(0xa9fe'0000), 16}.contains(prefix)) return;  // RFC 3927 §2.7
-    if (prefix.length() == 0 && !rule.takes_default_route[prefix.family()]) return;
-    Attributes attributes{.origin = Origin::incomplete};
-    if (rule.filter) {
-      const PrefixClass prefix_class = rule.filter->classify(prefix, attributes, nullptr);
-      if (!rule.filter->apply(attributes, prefix_class).accepted) return;
+    if (auto attributes = redistributed(rule, prefix)) {
+      routes_.try_emplace(prefix, std::move(*attributes),
+                          fmt::format("a {} route ({})", kind, rule.location));
     }
-    routes_.try_emplace(prefix, std::move(attributes),
-                        fmt::format("a {} route ({})", kind, rule.location));
   }
 
   const NetworkView& host_;
@@ -88,10 +126,26 @@ std::vector<std::string> conditions_for(const Config& config, const Prefix& pref
     witnesses.reserve(rule.witnesses.size());
     for (const Prefix& witness : rule.witnesses) witnesses.push_back(to_string(witness));
     if (witnesses.empty()) witnesses.push_back(to_string(prefix));
-    conditions.push_back(fmt::format("the host has no working route or address for {} ({})",
-                                     fmt::join(witnesses, " or "), rule.location));
+    conditions.push_back(
+        fmt::format("the host has no working route or address for {} ({}); Kestrel's own kernel "
+                    "routes do not count",
+                    fmt::join(witnesses, " or "), rule.location));
   }
   return conditions;
+}
+
+std::vector<std::string> why_not_redistributed(const Config& config, const NetworkView& host,
+                                               const Prefix& prefix) {
+  std::vector<std::string> reasons;
+  for (const Origination& rule : config.originations) {
+    const auto taken = redistributed(rule, prefix);
+    for (auto [what, why] : candidates_for(rule, host, prefix)) {
+      if (why.empty() && taken) continue;
+      reasons.push_back(fmt::format("the host has {}, but {} ({})", what,
+                                    why.empty() ? taken.error() : why, rule.location));
+    }
+  }
+  return reasons;
 }
 
 }  // namespace kestrel
