@@ -62,4 +62,24 @@ Validity RoaTable::validate(const Prefix& prefix, Asn origin, bool at_any_length
   return is_covered ? Validity::invalid : Validity::not_found;
 }
 
+// The index shows no prefixes. A run of records has the shortest one at which it is the nearest.
+std::vector<Roa> RoaTable::covering(const Prefix& prefix, std::size_t most) const {
+  const CoveringIndex<Grant>& index = whole_ ? whole_->index_ : index_;
+  std::vector<Roa> records;
+  const Grant* last_run = nullptr;
+  for (unsigned length = 0; length <= prefix.length(); ++length) {
+    const Prefix cover{prefix.address(), length};
+    index.any_covering(cover, [&](const auto& grants) {
+      if (std::exchange(last_run, &grants.front()) == &grants.front()) return true;
+      for (const Grant& grant : grants) {
+        if (records.size() < most &&
+            (!whole_ || !is_left_out_[index.position_of(prefix.family(), grant)]))
+          records.push_back({cover, grant.max_length, std::bit_cast<Asn>(grant.asn)});
+      }
+      return true;
+    });
+  }
+  return records;
+}
+
 }  // namespace kestrel

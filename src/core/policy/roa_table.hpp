@@ -79,6 +79,8 @@ class RoaTable {
 
   [[nodiscard]] Validity validate(const Prefix& prefix, Asn origin,
                                   bool at_any_length = false) const;
+  // At most so many of the records that cover the prefix, the widest first.
+  [[nodiscard]] std::vector<Roa> covering(const Prefix& prefix, std::size_t most) const;
   void prefetch(const Prefix& prefix, IndexLevel level) const { index_.prefetch(prefix, level); }
   [[nodiscard]] std::size_t size() const {
     return whole_ ? std::ranges::count(is_left_out_, false) : index_.size();

@@ -338,6 +338,7 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
                is_internal || neighbor.blackhole || make_requests(export_chain) ||
                    session.relationship == Relationship::route_server_client},
               section);
+  missing_.note_rules(neighbor, !import_chain.empty(), !export_chain.empty());
   missing_.note(neighbor, config_.asn, has_baseline, is_listed);
 }
 

@@ -16,6 +16,10 @@ struct ForeignKey {
 // clang-format off
 constexpr auto foreign_keys = std::to_array<ForeignKey>({
     {"long_lived_graceful_restart llgr", R"(Kestrel has only "graceful_restart")"},
+    {"graceful_shutdown gshut", "run `kestrelctl drain NEIGHBOR`; Kestrel always heeds the community"},
+    {"add_extended_communities remove_extended_communities set_extended_communities", "rules can test extended communities, but not change them"},
+    {"set_origin", "rules cannot change the ORIGIN attribute"},
+    {"set_communities set_community", R"(use "remove_communities" and "add_communities" together)"},
     {"allowas_in allow_local_as allow_own_as", R"(Kestrel never takes a path with its own AS; see "shared_as" and "replace_as" for the sending side)"},
     {"as_override", R"(Kestrel calls it "replace_as")"},
     {"add_path add_paths addpath_tx_all_paths", R"(a [[neighbor]] has "add_path", which is "receive", "send" or "both")"},

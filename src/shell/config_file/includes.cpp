@@ -93,29 +93,20 @@ std::size_t merge(toml::table& root, toml::table included) {
 
 PrefixListSizes take_in_includes(toml::table& root, std::size_t room,
                                  const std::optional<Draft>& draft) {
-  const auto is_replaced = [&](const fs::path& path) {
-    return draft && fs::weakly_canonical(fs::absolute(path)) ==
-                        fs::weakly_canonical(fs::absolute(draft->replaced));
-  };
   const toml::node* include = root["router"]["include"].node();
   std::set<fs::path> seen;
   PrefixListSizes sizes;
   for (const Value& item :
        include != nullptr ? Value{*include, "router.include"}.items() : std::vector<Value>{}) {
     for (const fs::path& path : files_named_by(item)) {
-      if (!seen.insert(path.lexically_normal()).second || is_replaced(path)) continue;
+      if (!seen.insert(path.lexically_normal()).second || (draft && draft->replaces(path)))
+        continue;
       const std::string text = item.blaming([&] { return TextFile{path}.read_all(room); });
       room -= std::min(room, text.size());
       sizes["the included file " + list_key(path)] = merge(root, parse_toml(text, path));
     }
   }
-  if (draft) {
-    // Relative paths start at the folder of the name under which it is parsed.
-    const bool is_beside = is_replaced(draft->file.parent_path() / draft->replaced.filename());
-    const std::string label = "(draft) " + draft->file.filename().string();  // for errors
-    merge(root, parse_toml(TextFile{draft->file}.read_all(room),
-                           is_beside ? draft->file : draft->replaced.parent_path() / label));
-  }
+  if (draft) merge(root, parse_toml(TextFile{draft->file}.read_all(room), draft->name()));
   return sizes;
 }
 

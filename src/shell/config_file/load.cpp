@@ -206,6 +206,16 @@ Config read_config(const Section& file, const Config* running) {
 }  // namespace
 }  // namespace config
 
+bool Draft::replaces(const std::filesystem::path& path) const {
+  namespace fs = std::filesystem;
+  return fs::weakly_canonical(fs::absolute(path)) == fs::weakly_canonical(fs::absolute(replaced));
+}
+
+std::filesystem::path Draft::name() const {
+  if (replaces(file.parent_path() / replaced.filename())) return file;
+  return replaced.parent_path() / ("(draft) " + file.filename().string());
+}
+
 std::expected<Config, std::string> parse_config(std::string_view text,
                                                 const std::filesystem::path& path,
                                                 const std::optional<Draft>& draft,
@@ -225,6 +235,10 @@ std::expected<Config, std::string> load_config(const std::filesystem::path& path
                                                const std::optional<Draft>& draft,
                                                const Config* running) {
   try {
+    if (draft && draft->replaces(path)) {
+      return parse_config(config::TextFile{draft->file}.read_all(config::largest_file),
+                          Draft{path, draft->file}.name(), {}, running);
+    }
     return parse_config(config::TextFile{path}.read_all(config::largest_file), path, draft,
                         running);
   } catch (const config::Error& error) {

@@ -10,10 +10,14 @@
 
 namespace kestrel {
 
-// A file to include in place of another, which need not exist yet.
+// A file to read in place of the main file or an included one, which need not exist yet.
 struct Draft {
   std::filesystem::path replaced;
   std::filesystem::path file;
+
+  [[nodiscard]] bool replaces(const std::filesystem::path& path) const;
+  // The name under which it is parsed. Errors show it, and relative paths start beside it.
+  [[nodiscard]] std::filesystem::path name() const;
 };
 
 // Reads a configuration file and the files that it names. An error reads "FILE:LINE: what is

@@ -33,14 +33,29 @@ void MissingSafeguards::note(const NeighborConfig& neighbor, Asn own_asn,
     tests_rpki_ = tests_rpki_ || (filter && filter->uses_rpki());
   const Relationship relationship = neighbor.session.relationship;
   const bool is_on_the_internet = baseline.value_or(!is_private(own_asn));
-  if (relationship == Relationship::internal || !is_on_the_internet) return;
+  if (relationship == Relationship::internal || has_trait(relationship, trait::only_observes) ||
+      !is_on_the_internet)
+    return;
   if (!baseline && !is_private(neighbor.session.asn)) without_baseline_.add(neighbor);
   if (has_list) return;
   if (relationship == Relationship::customer) unlisted_customers_.add(neighbor);
   if (relationship == Relationship::peer && !has_limit(neighbor)) unlimited_peers_.add(neighbor);
 }
 
+void MissingSafeguards::note_rules(const NeighborConfig& neighbor, bool has_imports,
+                                   bool has_exports) {
+  const Relationship relationship = neighbor.session.relationship;
+  if (relationship == Relationship::feed && has_exports) feeds_with_exports_.add(neighbor);
+  if (relationship == Relationship::collector && has_imports)
+    collectors_with_imports_.add(neighbor);
+}
+
 void MissingSafeguards::warn(const Section& file, Config& config) const {
+  feeds_with_exports_.warn("feed", "export rules that do nothing, since a feed is sent no routes",
+                           config);
+  collectors_with_imports_.warn(
+      "collector", "import rules that do nothing, since a collector's routes are all rejected",
+      config);
   if (const auto rpki = file.find("rpki"); rpki && has_neighbors_ && !tests_rpki_) {
     config.warnings.push_back(rpki->remark(
         R"(no neighbor has a rule that tests it, so invalid routes pass; add if.rpki = "invalid" )"

@@ -146,6 +146,9 @@ constexpr auto condition_keys = [] {
 
 void add_conditions(const Value& table, bool expected, const RuleContext& context,
                     std::vector<Condition>& conditions) {
+  if (table.node().at_path("origin").is_string()) {
+    table.fail(R"(rules cannot test the ORIGIN attribute; "origin_as" tests a path's last AS)");
+  }
   const Section section = table.section(condition_keys);
   for (const auto& [key, read] : condition_syntaxes) {
     if (const auto value = section.find(key)) {

@@ -34,7 +34,8 @@ std::string suggestion(std::string_view wrong, Keys known) {
   wrong = wrong.substr(0, longest_compared);
   const auto distance = [&](std::string_view key) { return edit_distance(wrong, key); };
   const std::string_view nearest = std::ranges::min(known, {}, distance);
-  if (2 * distance(nearest) <= std::max(wrong.size(), nearest.size())) {
+  // A key that differs by more is another word, and may do the opposite.
+  if (3 * distance(nearest) <= std::max(wrong.size(), nearest.size())) {
     return fmt::format("; did you mean \"{}\"?", nearest);
   }
   return fmt::format("; the choices are {}", fmt::join(known, ", "));

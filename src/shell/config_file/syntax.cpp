@@ -74,6 +74,10 @@ bool is_peer(std::string_view word) { return word == "PEER" || word == "peer"; }
 using CommunityFields = boost::container::static_vector<NumberRange, 3>;
 
 CommunityFields parse_community_fields(std::string_view text) {
+  if (text.starts_with("rt:") || text.starts_with("soo:")) {
+    throw Error{excerpt(text) +
+                " is an extended community, which a rule can only test, with extended_community"};
+  }
   const auto refuse = [&] {
     return Error{excerpt(text) +
                  " is not a community: write 64500:7 (each part up to 65535), 64500:1:2, or a "

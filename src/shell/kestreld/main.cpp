@@ -33,7 +33,7 @@ std::expected<Options, int> parse_options(int argc, char** argv) {
   auto* check = app.add_flag("--check", options.check, "Check the configuration, and exit");
   app.add_option_function<std::pair<std::string, std::string>>(
          "--draft", [&](const auto& files) { options.draft = {files.first, files.second}; },
-         "With --check, include DRAFT in place of FILE")
+         "With --check, read DRAFT in place of FILE")
       ->type_name("FILE DRAFT")
       ->needs(check);
   auto* clean = app.add_flag("--clean-kernel", options.clean_kernel,

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "core/policy/reason_codes.hpp"
 #include "core/policy/rule.hpp"
 
@@ -77,6 +79,27 @@ std::string why_rejected(Route route, const DecidingRule& rule) {
   return fmt::format("{}{}{}{}{}", to_string(route.assessment().rejection),
                      rule.description.empty() ? "" : ", ", rule.description,
                      rule.detail.empty() ? "" : ": ", rule.detail);
+}
+
+std::string rpki_remark(const Router& router, Route route, const DecidingRule& rule,
+                        const Attributes& received, const Prefix& prefix) {
+  const auto& rpki = router.settings().roas;
+  if (!rpki || rpki->is_awaited() || route.is_own()) return {};
+  const Asn origin = received.origin_as(router.config().asn);
+  const Validity validity = rpki->validate(prefix, origin, route.assessment().is_blackhole_request);
+  if (validity == Validity::not_found && rule.code == "rpki_not_found")
+    return "; RPKI not-found: no ROA covers it";
+  if (validity != Validity::invalid) return {};
+  constexpr std::size_t most_named = 4;
+  std::vector<Roa> roas = rpki->covering(prefix, most_named + 1);
+  std::ranges::sort(roas);
+  std::vector<std::string> named;
+  for (const Roa& roa : roas | std::views::take(most_named)) {
+    named.push_back(fmt::format("{} up to /{} from AS {}", to_string(roa.prefix), roa.max_length,
+                                std::to_underlying(roa.asn)));
+  }
+  return fmt::format("; RPKI invalid from AS {}: the ROAs allow {}{}", std::to_underlying(origin),
+                     fmt::join(named, ", "), roas.size() > most_named ? " and more" : "");
 }
 
 std::string rejection_fields(const Router& router, Route route, const DecidingRule& rule) {

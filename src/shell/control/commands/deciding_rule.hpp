@@ -20,6 +20,10 @@ DecidingRule deciding_rule(const Router& router, Route route, const Attributes& 
 
 // For people. It may name a file.
 std::string why_rejected(Route route, const DecidingRule& rule);
+// For `explain`, after a semicolon: the ROAs that make the route invalid, or that it was rejected
+// for having none. Otherwise it is empty.
+std::string rpki_remark(const Router& router, Route route, const DecidingRule& rule,
+                        const Attributes& received, const Prefix& prefix);
 // For programs: the JSON members reason_code and reason_community, each after a comma.
 std::string rejection_fields(const Router& router, Route route, const DecidingRule& rule);
 

@@ -84,7 +84,8 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
   Attributes received;
   entry.unpack_received(route, received);
   const DecidingRule rule = deciding_rule(router, route, received, prefix_of(router, entry));
-  if (!route.is_accepted()) return "rejected: " + why_rejected(route, rule);
+  const std::string rpki = rpki_remark(router, route, rule, received, prefix_of(router, entry));
+  if (!route.is_accepted()) return "rejected: " + why_rejected(route, rule) + rpki;
   std::string outcome = outcome_of(entry, route, router.settings().meds.compares_all);
   if (route.is_own()) {
     const auto cause = cause_of_origination(router, prefix_of(router, entry));
@@ -112,8 +113,8 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
                    ? " (stale: the neighbor is restarting)"
                    : " (the neighbor has restarted, and is still sending its table)";
   }
-  return rule.description.empty() ? outcome
-                                  : fmt::format("{}; accepted by {}", outcome, rule.description);
+  if (!rule.description.empty()) outcome += fmt::format("; accepted by {}", rule.description);
+  return outcome + rpki;
 }
 
 // The best first.
@@ -238,8 +239,13 @@ std::string absence_from_kernel(const Router& router, const Entry& entry, bool j
 std::string unmet_conditions(const Router& router, const Prefix& prefix, bool json) {
   const Originator& originator = router.originator();
   if (originator.is_listed(prefix) || originator.live().find(prefix) != nullptr) return {};
+  std::vector<std::string> reasons = conditions_for(router.config(), prefix);
+  if (const NetworkView* host = router.host_view()) {
+    std::ranges::move(why_not_redistributed(router.config(), *host, prefix),
+                      std::back_inserter(reasons));
+  }
   std::string out;
-  for (const std::string& reason : conditions_for(router.config(), prefix)) {
+  for (const std::string& reason : reasons) {
     out += json ? json_line(
                       {{"kind", "origination"}, {"prefix", to_string(prefix)}, {"reason", reason}})
                 : fmt::format("Not originated: {}.\n", to_text(reason));
