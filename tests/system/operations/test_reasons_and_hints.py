@@ -58,14 +58,12 @@ def test_the_roas_that_make_a_route_invalid(network: Network) -> None:
     wait_for(lambda: len(kestrel.query("show", "offers")) == 4 and len(kestrel.routes()) == 2,
              "the routes")
 
-    def reason(prefix: str) -> str:
-        return str(kestrel.query("explain", prefix)[0]["reason"])
-    assert reason("45.10.0.0/24").endswith(
-        "; RPKI invalid from AS 701: the ROAs allow 45.0.0.0/8 up to /8 from AS 7, "
+    assert kestrel.query("explain", "45.10.0.0/24")[0]["rpki"] == (
+        "invalid from AS 701: the ROAs allow 45.0.0.0/8 up to /8 from AS 7, "
         "45.10.0.0/22 up to /22 from AS 701, 45.10.0.0/22 up to /24 from AS 2999")
-    assert "RPKI not-found" in reason("46.0.0.0/24")
-    assert "RPKI invalid from AS 702" in reason("45.9.0.0/24")
-    assert "RPKI" not in reason("45.10.0.0/22")
+    assert "RPKI not-found" in kestrel.ctl("explain", "46.0.0.0/24")
+    assert "RPKI invalid from AS 702" in kestrel.ctl("explain", "45.9.0.0/24")
+    assert "RPKI" not in kestrel.ctl("explain", "45.10.0.0/22")
 
 
 @pytest.mark.parametrize("text, hint", [

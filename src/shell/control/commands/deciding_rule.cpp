@@ -88,7 +88,7 @@ std::string rpki_remark(const Router& router, Route route, const DecidingRule& r
   const Asn origin = received.origin_as(router.config().asn);
   const Validity validity = rpki->validate(prefix, origin, route.assessment().is_blackhole_request);
   if (validity == Validity::not_found && rule.code == "rpki_not_found")
-    return "; RPKI not-found: no ROA covers it";
+    return "not-found: no ROA covers it";
   if (validity != Validity::invalid) return {};
   constexpr std::size_t most_named = 4;
   std::vector<Roa> roas = rpki->covering(prefix, most_named + 1);
@@ -98,7 +98,7 @@ std::string rpki_remark(const Router& router, Route route, const DecidingRule& r
     named.push_back(fmt::format("{} up to /{} from AS {}", to_string(roa.prefix), roa.max_length,
                                 std::to_underlying(roa.asn)));
   }
-  return fmt::format("; RPKI invalid from AS {}: the ROAs allow {}{}", std::to_underlying(origin),
+  return fmt::format("invalid from AS {}: the ROAs allow {}{}", std::to_underlying(origin),
                      fmt::join(named, ", "), roas.size() > most_named ? " and more" : "");
 }
 

@@ -20,7 +20,7 @@ DecidingRule deciding_rule(const Router& router, Route route, const Attributes& 
 
 // For people. It may name a file.
 std::string why_rejected(Route route, const DecidingRule& rule);
-// For `explain`, after a semicolon: the ROAs that make the route invalid, or that it was rejected
+// For `explain`: the ROAs that make the route invalid, or that it was rejected
 // for having none. Otherwise it is empty.
 std::string rpki_remark(const Router& router, Route route, const DecidingRule& rule,
                         const Attributes& received, const Prefix& prefix);

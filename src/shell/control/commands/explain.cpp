@@ -84,8 +84,7 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
   Attributes received;
   entry.unpack_received(route, received);
   const DecidingRule rule = deciding_rule(router, route, received, prefix_of(router, entry));
-  const std::string rpki = rpki_remark(router, route, rule, received, prefix_of(router, entry));
-  if (!route.is_accepted()) return "rejected: " + why_rejected(route, rule) + rpki;
+  if (!route.is_accepted()) return "rejected: " + why_rejected(route, rule);
   std::string outcome = outcome_of(entry, route, router.settings().meds.compares_all);
   if (route.is_own()) {
     const auto cause = cause_of_origination(router, prefix_of(router, entry));
@@ -113,8 +112,8 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
                    ? " (stale: the neighbor is restarting)"
                    : " (the neighbor has restarted, and is still sending its table)";
   }
-  if (!rule.description.empty()) outcome += fmt::format("; accepted by {}", rule.description);
-  return outcome + rpki;
+  return rule.description.empty() ? outcome
+                                  : fmt::format("{}; accepted by {}", outcome, rule.description);
 }
 
 // The best first.
@@ -141,11 +140,13 @@ std::string list_offers(const Router& router, const Entry& entry, bool json,
     printer.annotate(fmt::format(R"(,"name":{},"best":{},"shares":{},"cost":{},"reason":{})",
                                  to_json(name), is_best, shares, route.cost(), to_json(reason)),
                      "\n    " + to_text(reason));
-    if (!route.is_accepted()) {
-      entry.unpack_received(route, attributes);
-      const DecidingRule rule = deciding_rule(router, route, attributes, prefix_of(router, entry));
-      printer.annotate(rejection_fields(router, route, rule), "");
-    }
+    entry.unpack_received(route, attributes);
+    const Prefix prefix = prefix_of(router, entry);
+    const DecidingRule rule = deciding_rule(router, route, attributes, prefix);
+    if (!route.is_accepted()) printer.annotate(rejection_fields(router, route, rule), "");
+    if (const std::string rpki = rpki_remark(router, route, rule, attributes, prefix);
+        !rpki.empty())
+      printer.annotate(fmt::format(R"(,"rpki":{})", to_json(rpki)), "\n    RPKI " + rpki);
     printer.print(router.selection().prefixes(), entry.group(), is_best ? best : others);
   });
   return best + others;
