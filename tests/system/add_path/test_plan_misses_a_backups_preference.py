@@ -1,7 +1,8 @@
 """`plan` foresees that a backup's lowered LOCAL_PREF rises again (bug 643).
 
 While an import rule makes an iBGP route win, our eBGP backup goes out below that route's own
-LOCAL_PREF, at 99. Without the rule the same route is best, and goes out at 200.
+LOCAL_PREF: at 99 to its border, and at 0 to others. Without the rule the same route is best, and
+goes out at 200.
 """
 
 from harness import wire
@@ -17,7 +18,8 @@ def check(network: Network, sends_backup: bool) -> None:
     kestrel = Kestrel(network)
     kestrel.more_config = "[[policy.raise]]\nset_preference = 250\n"
     peer = Speaker(network, 64501).attach(kestrel, "peer")
-    border = Speaker(network, 64500).attach(kestrel, None, **{"import": "raise"})
+    border = Speaker(network, 64500).attach(kestrel, None, send_backup=sends_backup,
+                                            **{"import": "raise"})
     other = Speaker(network, 64500).attach(kestrel, None, send_backup=sends_backup)
     start_with(kestrel, peer, border, other)
     peer.announce(PREFIX)
@@ -25,15 +27,17 @@ def check(network: Network, sends_backup: bool) -> None:
     wait_equal(lambda: len(kestrel.query("show", "offers")), 2)
     wait_equal(kestrel.routes, {PREFIX: (64502,)})  # a beaten route may stay for a moment
     if sends_backup:
-        wait_equal(lambda: other.wait_route(PREFIX).value(wire.LOCAL_PREF), wire.u32(99))
+        wait_equal(lambda: [it.wait_route(PREFIX).value(wire.LOCAL_PREF) for it in (border, other)],
+                   [wire.u32(99), wire.u32(0)])
 
     del kestrel.neighbors[1]["import"]
     kestrel.write_config()
-    planned = sum(line["advertised_gained"] + line["advertised_changed"]
-                  for line in kestrel.query("plan") if line.get("name") == other.address)
+    plan = kestrel.query("plan")
     kestrel.reload()
-    wait_equal(lambda: other.wait_route(PREFIX).value(wire.LOCAL_PREF), wire.u32(200))
-    assert planned == 1
+    for it in border, other:
+        wait_equal(lambda: it.wait_route(PREFIX).value(wire.LOCAL_PREF), wire.u32(200))
+        assert sum(line["advertised_gained"] + line["advertised_changed"]
+                   for line in plan if line.get("name") == it.address) == 1
 
 
 def test_plan_misses_a_backups_preference(network: Network) -> None:
