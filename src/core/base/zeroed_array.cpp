@@ -55,4 +55,15 @@ void Mapping::release(std::size_t first, std::size_t end) {
   if (first < end) madvise(static_cast<char*>(start_) + first, end - first, MADV_DONTNEED);
 }
 
+void Mapping::release_zeros(std::size_t end) {
+  const std::size_t page = getpagesize();
+  const auto* bytes = static_cast<const char*>(start_);
+  for (std::size_t first = 0; first < end;) {
+    const std::size_t used =
+        std::find_if(bytes + first, bytes + end, [](char byte) { return byte != 0; }) - bytes;
+    release(first, used);
+    first = (used + page) & -page;
+  }
+}
+
 }  // namespace kestrel

@@ -24,6 +24,8 @@ class Mapping {
   void grow(std::size_t least_size, std::size_t needed);
   // Gives the system the whole pages between these offsets, which become zeros.
   void release(std::size_t first, std::size_t end);
+  // Gives the system the pages before that offset that hold only zeros, which changes no value.
+  void release_zeros(std::size_t end);
 
   // These are for the whole process. Doubling saves calls, but near a limit one step could pass it.
   static void grow_sparingly(bool is_sparing);
@@ -75,6 +77,7 @@ class ZeroedArray {
   void release(std::size_t first, std::size_t end) {
     mapping_.release(first * sizeof(T), end * sizeof(T));
   }
+  void release_zeros() { mapping_.release_zeros(size_ * sizeof(T)); }
 
  private:
   Mapping mapping_;

@@ -9,6 +9,7 @@ constexpr Duration merge_interval = Seconds{10};
 constexpr Duration merge_interval_after_splits = Seconds{2};
 constexpr std::size_t many_splits = 4096;
 constexpr std::size_t many_vacant_rows = 32 << 10;
+constexpr std::size_t many_vacant_pages = 2048;
 
 // Until a repair is long over, so that a route that returns finds its offer and its ids.
 constexpr Duration wait_to_free = Seconds{20};
@@ -27,8 +28,22 @@ constexpr std::size_t pages_dropped_in_a_slice = 512;
 }  // namespace
 
 Instant Housekeeper::run(Instant now, std::size_t rows_in_a_slice, bool may_drop_catalogs) {
-  return std::min({merge_rows(now, rows_in_a_slice), free_offers(now),
-                   free_ids(now, rows_in_a_slice), may_drop_catalogs ? drop_catalogs(now) : never});
+  const Instant next =
+      std::min({merge_rows(now, rows_in_a_slice), free_offers(now), free_ids(now, rows_in_a_slice),
+                may_drop_catalogs ? drop_catalogs(now) : never});
+  if (next > now) release_vacant_pages();
+  return next;
+}
+
+// What is kept by page never shrinks, and would otherwise stay as large as the largest leak.
+void Housekeeper::release_vacant_pages() {
+  Table& table = parts_.table;
+  const std::size_t in_use = table.prefixes.pages_in_use();
+  most_pages_ = std::max(most_pages_, in_use);
+  if (most_pages_ < in_use + std::max(many_vacant_pages, in_use / 4)) return;
+  most_pages_ = in_use;
+  table.prefixes.release_vacant_pages();
+  table.rows.release_vacant_pages();
 }
 
 Instant Housekeeper::merge_rows(Instant now, std::size_t rows_in_a_slice) {

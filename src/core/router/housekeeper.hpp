@@ -48,6 +48,7 @@ class Housekeeper {
   Instant free_ids(Instant now, std::size_t rows_in_a_slice);
   [[nodiscard]] PrefixMask dead_ids(PageId page) const;
   void free_ids_in(PageId page);
+  void release_vacant_pages();
   Instant drop_catalogs(Instant now);
   [[nodiscard]] bool is_unused(const Catalog& catalog) const;
   std::size_t drop(Catalog& catalog);
@@ -70,6 +71,7 @@ class Housekeeper {
   Instant free_ids_at_ = never;
   std::size_t ids_when_few_were_dead_ = 0;
   PageId pages_to_free_ = 0;
+  std::size_t most_pages_ = 0;  // in use, since vacant ones were last released
 
   Instant next_drop_ = never;
   std::vector<CatalogId> forgotten_;  // unused, and dropped once the neighbors have forgotten them

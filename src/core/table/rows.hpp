@@ -147,6 +147,7 @@ class Rows {
   RowId merge_in_page(PageId id) { return merge({&id, 1}, nullptr); }
   RowId merge_in(Catalog& catalog) { return merge(catalog.pages, &catalog); }
   void release_vacant_ids();
+  void release_vacant_pages() { pages_.release_zeros(); }
 
  private:
   struct Class {
