@@ -156,10 +156,11 @@ Findings Verification::session_findings() const {
       const SessionStatus& status = sessions_[index][i];
       const std::string_view fault = fault_of(status, router.links[i], index);
       if (fault.empty()) continue;
-      findings.note(Flaw::wrong_session,
-                    fmt::format("{} {} at {}, which says {:?}",
-                                scenario_.session_name(router.links[i].session), fault, router.name,
-                                status.suspect ? status.suspect_reason : status.last_error));
+      const std::string_view cause = status.suspect ? status.suspect_reason : status.last_error;
+      findings.note(
+          Flaw::wrong_session,
+          fmt::format("{} {} at {}{}", scenario_.session_name(router.links[i].session), fault,
+                      router.name, cause.empty() ? "" : fmt::format(", which says {:?}", cause)));
     }
   }
   return findings;
