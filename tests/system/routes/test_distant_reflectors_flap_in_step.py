@@ -103,6 +103,7 @@ def test_the_reflectors_come_to_rest(network: Network, are_clients: bool, add_pa
         wait_equal(lambda: [it["accepted"] for it in router.query("show", "neighbors")], [200, 200])
         router.wait_settled()
     for router in reflectors:
-        assert router.summary()["changes"] == 200
-        assert {it["neighbor"] for it in router.query("show", "routes")} == {loopbacks[client]}
+        wait_equal(lambda: {it["neighbor"] for it in router.query("show", "routes")},
+                   {loopbacks[client]})
+        assert router.summary()["changes"] <= 2 * 200  # the copy may have come first
         assert "lost on cluster list length" in router.ctl("explain", "20.0.0.0/24")
