@@ -14,6 +14,16 @@ Nothing in such a route says that its border is a Kestrel. So the bug stays open
 A second look found no fix either. An outsider can forge every transitive attribute, so a proof would have to be in LOCAL_PREF, ORIGINATOR_ID or CLUSTER_LIST, and changing those changes other routers' decisions.
 A released Kestrel at the border would send no proof in any case, so its customers would be disowned as above. Only the border that lets the tag in can remove it.
 
-**Cost:** The rules run twice for tagged routes there. Without `ours`, such a border must still remove the tags itself.
+**Cost:** The rules run twice for tagged routes there.
 
 **Test:** `test_with_ours_an_outsiders_tags_count_for_nothing` in `tests/system/test_joining_an_as.py`.
+
+## Without `ours` (mended)
+
+With default settings, the tag was still believed from every iBGP neighbor. Now a neighbor whose OPEN has neither of Kestrel's capabilities is treated as if it had an `ours` that matches nothing.
+The test is `tests/system/routes/test_foreign_border_lets_a_tag_in.py`.
+
+A Kestrel with both `med = "standard"` and `route_groups = false` has neither capability, and disowning its customers would be worse than the leak. The manual has `med` set throughout an AS, so a router with `med = "standard"` believes the tags as before.
+A border of another make that sets the tag on purpose now needs `ours = { community = "OUR_ASN:1:1" }`, and the log says so at its first such route.
+
+Behind a reflector of another make, the bug stays open for the reasons above. No new attempt was built for that.

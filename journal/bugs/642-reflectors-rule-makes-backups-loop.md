@@ -38,5 +38,9 @@ In a failover, a provider's route may therefore stand in for a peer's during one
 | lower the backup for a reflector that offers us nothing | the backup then depends on a choice that depends on the backup, and an export rule at the reflector makes that oscillate |
 | mark backups with a community | every backup is sent again in a failover, and older Kestrels would pass the mark to other ASes |
 
-**Still open:** If the borders' own rules rank the main border's route below the spare's, while one reflector's rule ranks it first, the loop can remain. Those are rules that make two borders each prefer the other's routes, of which the manual warns.
-`test_a_rule_that_contradicts_the_borders` is marked. The spare border gets the same UPDATE as if the main border had set the higher preference itself, so only the first row above would end it.
+## A reflector raises what the border has lowered (mended)
+
+The assumption above failed if the borders' own rules ranked the main border's route below the spare's, while one reflector's rule ranked it first.
+[A rule for backups](../backups.md) has replaced it, and `test_a_rule_that_contradicts_the_borders` has lost its mark.
+
+**Still open:** Two reflectors that each raise another border's route make the borders forward to each other.

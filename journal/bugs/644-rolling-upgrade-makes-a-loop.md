@@ -16,3 +16,6 @@ An old reflector does ask that of the old routers, so we too compare all MEDs an
 **Cost:** Seven bytes in an iBGP OPEN, and some code that serves only the old version.
 
 **Left:** An old router still hides its MEDs from other makes, so bug 414 lasts in such an AS until the old routers are gone.
+
+**Since deleted:** The old value, the rule beside an old reflector and both tests served only version 0.3.1. e0211dd8 reads a missing `KMED` as it read our zero byte.
+A reflector and two borders were run in five mixes with it, and then upgraded. MEDs were removed throughout, and no session ended.

@@ -1,4 +1,4 @@
-# With `send_backup`, packets loop while one session of a full mesh is down (open)
+# With `send_backup`, packets loop while one session of a full mesh is down (mended in part)
 
 **Found by.** A model testing the core.
 
@@ -10,4 +10,8 @@
 
 **Only thought about.** The receiver could refuse marked backups while one of its iBGP sessions is down. But a session is also down when the main border has died, which is when the backup is needed.
 
-**Test.** `tests/system/add_path/test_backup_loops_beside_a_lost_session.py` is marked.
+**Fix.** Only a neighbor that offers no route that beats the backup gets it with LOCAL_PREF 0, so the main border still has it ahead of peers' routes. [The decision](../backups.md) has the other attempts.
+
+**Still open.** A middle router that has no other route to the prefix takes the backup.
+
+**Test.** `tests/system/add_path/test_backup_loops_beside_a_lost_session.py` has lost its mark.

@@ -1,4 +1,4 @@
-# Two distant reflectors that each prefer the other's copy flap in step (open)
+# Two distant reflectors that each prefer the other's copy flap in step
 
 **Found by.** A model testing the fix of [923](923-next-hop-self-spares-make-a-loop.md). It is older than that fix, but version 0.3.1 came to rest after 8 changes.
 
@@ -16,4 +16,10 @@
 
 So it leaves ADD-PATH as it was, and the plain case still flaps for about half a minute. It was not kept.
 
-**Test.** `tests/system/routes/test_distant_reflectors_flap_in_step.py` is marked, and showed the bug in 20 of 20 runs.
+**Fix.** The choice itself was wrong: the cost to a reflector that is its own next hop is only a part of the cost to the exit. So a route never loses to its own copy, which has the same originator and a cluster list that ends with the route's.
+One stable state is left, and no timer is involved. In each of the three cases, a prefix's best route changes once. Where reflectors leave the next hop alone, the copy has always lost, so nothing changes there.
+
+**Cost.** This departs from the order of RFC 4456 §9. By reasoning, a reflector that follows the RFC still takes our copy, and packets loop if our way to the client leads through it. Before, that was one of the two stable states.
+Two reflectors that are nearer to each other than to two different clients are not helped, which is the known oscillation of RFC 3345.
+
+**Test.** `tests/system/routes/test_distant_reflectors_flap_in_step.py` has lost its mark, and has all three cases. The test of 923 now gives the other reflector another client's route.

@@ -1,0 +1,9 @@
+# Promise 3 did not say that policies need a stable state
+
+**Found by:** a model testing gray failures.
+
+**How it showed:** Three providers peered with each other, and honored two usual communities that one customer set. Routes still changed every 3 to 4 s after 70 s, in three runs. No packet was lost.
+
+**Cause:** The communities made a dispute wheel, which has no stable state in any BGP.
+
+**What changed:** The promise states that condition. Nothing names the prefix yet.
