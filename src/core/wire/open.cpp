@@ -190,6 +190,7 @@ class OpenDecoder {
         }
         break;
       default:
+        open_.has_unknown_capability = true;
         break;
     }
     value.take_rest();  // RFC 5492 §3: an unknown capability is ignored

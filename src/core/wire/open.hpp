@@ -47,8 +47,15 @@ struct Open {
   bool has_other_version = false;  // of the capability for catalogs. Only read, never sent
   std::optional<RestartCapability> restart{};
   PerFamily<AddPath> add_path{};
+  bool has_unknown_capability = false;  // only read, never sent
 
   [[nodiscard]] bool is_from_kestrel() const { return catalogs || has_other_version; }
+  // Some settings turn off both of Kestrel's own capabilities, so their absence proves nothing.
+  // An OPEN without four-byte ASes is judged only by what it has (journal/bugs/424).
+  [[nodiscard]] bool cannot_be_from_kestrel() const {
+    return !is_from_kestrel() && !reflects.has_value() &&
+           (has_unknown_capability || (four_byte_as && !extended_messages));
+  }
   [[nodiscard]] bool restarts_gracefully() const { return restart && restart->lists_a_family(); }
   bool operator==(const Open&) const = default;
 };
