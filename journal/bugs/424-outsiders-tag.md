@@ -20,10 +20,15 @@ A released Kestrel at the border would send no proof in any case, so its custome
 
 ## Without `ours` (mended)
 
-With default settings, the tag was still believed from every iBGP neighbor. Now a neighbor whose OPEN has neither of Kestrel's capabilities is treated as if it had an `ours` that matches nothing.
+With default settings, the tag was still believed from every iBGP neighbor. Now a neighbor whose OPEN no Kestrel could have sent is treated as if it had an `ours` that matches nothing.
 The test is `tests/system/routes/test_foreign_border_lets_a_tag_in.py`.
 
-A Kestrel with both `med = "standard"` and `route_groups = false` has neither capability, and disowning its customers would be worse than the leak. The manual has `med` set throughout an AS, so a router with `med = "standard"` believes the tags as before.
+Such an OPEN has neither of Kestrel's own capabilities, and either lacks extended messages or has a capability that Kestrel does not know. BIRD and FRR both offer enhanced route refresh.
+
+**A wrong guess:** At first the absence of our two capabilities sufficed. Two of 14 seeds of the simulator's MED campaign then failed, since a Kestrel with `med = "standard"` and no catalogs has neither. Its customers were kept from our providers.
+
+**Left:** A router whose OPEN has neither four-byte ASes nor any unknown capability is still believed. The simulator makes such OPENs out of Kestrels' and expects their tags to count, and its model was not changed for so old a router.
+
 A border of another make that sets the tag on purpose now needs `ours = { community = "OUR_ASN:1:1" }`, and the log says so at its first such route.
 
 Behind a reflector of another make, the bug stays open for the reasons above. No new attempt was built for that.

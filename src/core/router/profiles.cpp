@@ -73,12 +73,6 @@ PerFamily<std::optional<NextHop>> own_next_hops(const Link& link, const Agreemen
   return {has_extended_next_hop(agreement) ? std::optional{ipv6} : std::nullopt, ipv6};
 }
 
-// With `med = "standard"` in the AS, a Kestrel may lack them too.
-bool lacks_our_capabilities(const NeighborConfig& neighbor, const Agreement& agreement) {
-  return neighbor.session.negotiates_meds && !agreement.theirs.reflects.has_value() &&
-         !agreement.theirs.is_from_kestrel();
-}
-
 // RFC 4271 §5.1.3.
 std::optional<Address> forbidden_next_hop(const NeighborConfig& neighbor, const Link& link) {
   const Address& address = link.remote.address;
@@ -94,6 +88,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
   const auto server = server_for(*router.config, neighbor);
   const Asn asn = neighbor.session.learns_asn() ? agreement.theirs.asn : neighbor.session.asn;
   const auto filter = bind_filter(neighbor.import_filter, router, neighbor, asn);
+  const bool is_internal = neighbor.session.relationship == Relationship::internal;
   return {.source = slot,
           .own_asn = router.config->asn,
           .other_asns = router.config->other_asns,
@@ -110,8 +105,8 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .takes_blackholes = takes_blackholes_from(*router.config, neighbor),
           .may_send_default_route = neighbor.may_send_default_route(),
           .filter = filter,
-          .may_pass_foreign_tags =
-              (filter && filter->defines_ours()) || lacks_our_capabilities(neighbor, agreement),
+          .may_pass_foreign_tags = (filter && filter->defines_ours()) ||
+                                   (is_internal && agreement.theirs.cannot_be_from_kestrel()),
           .roas = roas_for(router, filter.get()),
           .server = server,
           .next_hops = neighbor.next_hops,

@@ -5,6 +5,7 @@ import pytest
 from harness import wire
 from harness.kestrel import Kestrel
 from harness.network import Network
+from harness.peers import Bird, Frr
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
 
@@ -17,8 +18,10 @@ REQUEST = {wire.COMMUNITIES: wire.u16(65535, 666),
 @pytest.mark.parametrize("capability, keys, is_believed", [
     (b"", {}, False),
     (b"", {"import": "mark"}, False),
+    (wire.capability(wire.EXTENDED_MESSAGE) + wire.capability(70), {}, False),
     (b"", {"ours.community": "64500:1:1"}, True),
-    (wire.capability(240, b"KRFL\0"), {}, True)], ids=["default", "rule", "ours", "kestrel"])
+    (wire.capability(240, b"KRFL\0"), {}, True)],
+    ids=["default", "rule", "unknown_capability", "ours", "kestrel"])
 def test_whose_tags_are_believed(network: Network, capability: bytes, keys: dict[str, str],
                                  is_believed: bool) -> None:
     kestrel = Kestrel(network)
@@ -36,3 +39,30 @@ def test_whose_tags_are_believed(network: Network, capability: bytes, keys: dict
     assert set(kestrel.paths("advertised", provider.address)) == (
         {OWN, OUTSIDERS, VICTIM} if is_believed else {OWN})
     assert ("which discards" in kestrel.ctl("explain", VICTIM)) == is_believed
+
+
+@pytest.mark.parametrize("make", ["bird", "frr", "kestrel"])
+def test_a_real_border(network: Network, make: str) -> None:
+    """All offer extended messages, and the Kestrel offers neither of its own capabilities."""
+    kestrel = Kestrel(network)
+    provider = Speaker(network, 702).attach(kestrel, "provider")
+    bird, frr = Bird(network, 64500, options="enable extended messages on;"), Frr(network, 64500)
+    plain = Kestrel(network, med="standard", route_groups=False)
+    kestrel.add_neighbor({"bird": bird, "frr": frr, "kestrel": plain}[make], None)
+    start_with(kestrel, provider)
+    if make == "bird":
+        bird.start(kestrel)
+        bird.announce(OUTSIDERS, "bgp_path.prepend(704); bgp_large_community.add((64500, 1, 1));")
+    elif make == "frr":
+        frr.start(kestrel)
+        frr.command("configure", "route-map outsider permit 1", "set as-path prepend 704",
+                    "set large-community 64500:1:1", "router bgp 64500",
+                    "address-family ipv4 unicast", f"network {OUTSIDERS} route-map outsider")
+    else:
+        plain.add_neighbor(kestrel, None)
+        customer = Speaker(network, 704).attach(plain, "customer")
+        start_with(plain, customer)
+        customer.announce(OUTSIDERS)
+    wait_equal(kestrel.routes, {OUTSIDERS: (704,)})
+    kestrel.wait_settled()
+    assert bool(kestrel.paths("advertised", provider.address)) == (make == "kestrel")

@@ -20,7 +20,9 @@ struct AnInternalNeighborsTaggedBlackhole : testing::Test {
     return config;
   }
   void arrive(std::optional<Asn> only_to_customer) {
-    const ConnectionId internal = script.establish(0);
+    Open open = script.usual_open(0);
+    open.extended_messages = true;  // so it passes for a Kestrel
+    const ConnectionId internal = script.establish(0, open);
     script.establish(1);
     const Asn own = script.router.config().asn;
     Attributes route;
