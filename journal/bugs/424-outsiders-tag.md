@@ -27,7 +27,7 @@ Such an OPEN has neither of Kestrel's own capabilities, and either lacks extende
 
 **A wrong guess:** At first the absence of our two capabilities sufficed. Two of 14 seeds of the simulator's MED campaign then failed, since a Kestrel with `med = "standard"` and no catalogs has neither. Its customers were kept from our providers.
 
-**Left:** A router whose OPEN has neither four-byte ASes nor any unknown capability is still believed. The simulator makes such OPENs out of Kestrels' and expects their tags to count, and its model was not changed for so old a router.
+**Left:** A router whose OPEN lacks four-byte ASes is still believed. The simulator makes such OPENs out of Kestrels' and expects their tags to count, and its model was not changed for so old a router.
 
 A border of another make that sets the tag on purpose now needs `ours = { community = "OUR_ASN:1:1" }`, and the log says so at its first such route.
 

@@ -51,10 +51,10 @@ struct Open {
 
   [[nodiscard]] bool is_from_kestrel() const { return catalogs || has_other_version; }
   // Some settings turn off both of Kestrel's own capabilities, so their absence proves nothing.
-  // An OPEN without four-byte ASes is judged only by what it has (journal/bugs/424).
+  // An OPEN without four-byte ASes is not judged (journal/bugs/424).
   [[nodiscard]] bool cannot_be_from_kestrel() const {
-    return !is_from_kestrel() && !reflects.has_value() &&
-           (has_unknown_capability || (four_byte_as && !extended_messages));
+    return four_byte_as && !is_from_kestrel() && !reflects.has_value() &&
+           (has_unknown_capability || !extended_messages);
   }
   [[nodiscard]] bool restarts_gracefully() const { return restart && restart->lists_a_family(); }
   bool operator==(const Open&) const = default;
