@@ -14,6 +14,21 @@ Nothing in such a route says that its border is a Kestrel. So the bug stays open
 A second look found no fix either. An outsider can forge every transitive attribute, so a proof would have to be in LOCAL_PREF, ORIGINATOR_ID or CLUSTER_LIST, and changing those changes other routers' decisions.
 A released Kestrel at the border would send no proof in any case, so its customers would be disowned as above. Only the border that lets the tag in can remove it.
 
-**Cost:** The rules run twice for tagged routes there. Without `ours`, such a border must still remove the tags itself.
+**Cost:** The rules run twice for tagged routes there.
 
 **Test:** `test_with_ours_an_outsiders_tags_count_for_nothing` in `tests/system/test_joining_an_as.py`.
+
+## Without `ours` (mended)
+
+With default settings, the tag was still believed from every iBGP neighbor. Now a neighbor whose OPEN no Kestrel could have sent is treated as if it had an `ours` that matches nothing.
+The test is `tests/system/routes/test_foreign_border_lets_a_tag_in.py`.
+
+Such an OPEN has neither of Kestrel's own capabilities, and either lacks extended messages or has a capability that Kestrel does not know. BIRD and FRR both offer enhanced route refresh.
+
+**A wrong guess:** At first the absence of our two capabilities sufficed. Two of 14 seeds of the simulator's MED campaign then failed, since a Kestrel with `med = "standard"` and no catalogs has neither. Its customers were kept from our providers.
+
+**Left:** A router whose OPEN lacks four-byte ASes is still believed. The simulator makes such OPENs out of Kestrels' and expects their tags to count, and its model was not changed for so old a router.
+
+A border of another make that sets the tag on purpose now needs `ours = { community = "OUR_ASN:1:1" }`, and the log says so at its first such route.
+
+Behind a reflector of another make, the bug stays open for the reasons above. No new attempt was built for that.

@@ -88,6 +88,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
   const auto server = server_for(*router.config, neighbor);
   const Asn asn = neighbor.session.learns_asn() ? agreement.theirs.asn : neighbor.session.asn;
   const auto filter = bind_filter(neighbor.import_filter, router, neighbor, asn);
+  const bool is_internal = neighbor.session.relationship == Relationship::internal;
   return {.source = slot,
           .own_asn = router.config->asn,
           .other_asns = router.config->other_asns,
@@ -104,7 +105,8 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .takes_blackholes = takes_blackholes_from(*router.config, neighbor),
           .may_send_default_route = neighbor.may_send_default_route(),
           .filter = filter,
-          .defines_ours = filter && filter->defines_ours(),
+          .may_pass_foreign_tags = (filter && filter->defines_ours()) ||
+                                   (is_internal && agreement.theirs.cannot_be_from_kestrel()),
           .roas = roas_for(router, filter.get()),
           .server = server,
           .next_hops = neighbor.next_hops,
@@ -168,7 +170,7 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
                       of.linger,
                       of.is_quarantined,
                       of.takes_blackholes,
-                      of.defines_ours,
+                      of.may_pass_foreign_tags,
                       of.may_send_default_route,
                       of.roas.get(),
                       bool{of.resolves_next_hop},

@@ -47,9 +47,15 @@ struct Open {
   bool has_other_version = false;  // of the capability for catalogs. Only read, never sent
   std::optional<RestartCapability> restart{};
   PerFamily<AddPath> add_path{};
-  bool is_old_reflector = false;  // see router/med_rule.hpp. Only read, never sent
+  bool has_unknown_capability = false;  // only read, never sent
 
   [[nodiscard]] bool is_from_kestrel() const { return catalogs || has_other_version; }
+  // Some settings turn off both of Kestrel's own capabilities, so their absence proves nothing.
+  // An OPEN without four-byte ASes is not judged (journal/bugs/424).
+  [[nodiscard]] bool cannot_be_from_kestrel() const {
+    return four_byte_as && !is_from_kestrel() && !reflects.has_value() &&
+           (has_unknown_capability || !extended_messages);
+  }
   [[nodiscard]] bool restarts_gracefully() const { return restart && restart->lists_a_family(); }
   bool operator==(const Open&) const = default;
 };

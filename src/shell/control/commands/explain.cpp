@@ -144,11 +144,13 @@ std::string list_offers(const Router& router, const Entry& entry, bool json,
     printer.annotate(fmt::format(R"(,"name":{},"best":{},"shares":{},"cost":{},"reason":{})",
                                  to_json(name), is_best, shares, route.cost(), to_json(reason)),
                      "\n    " + to_text(reason));
-    if (!route.is_accepted()) {
-      entry.unpack_received(route, attributes);
-      const DecidingRule rule = deciding_rule(router, route, attributes, prefix_of(router, entry));
-      printer.annotate(rejection_fields(router, route, rule), "");
-    }
+    entry.unpack_received(route, attributes);
+    const Prefix prefix = prefix_of(router, entry);
+    const DecidingRule rule = deciding_rule(router, route, attributes, prefix);
+    if (!route.is_accepted()) printer.annotate(rejection_fields(router, route, rule), "");
+    if (const std::string rpki = rpki_remark(router, route, rule, attributes, prefix);
+        !rpki.empty())
+      printer.annotate(fmt::format(R"(,"rpki":{})", to_json(rpki)), "\n    RPKI " + rpki);
     printer.print(router.selection().prefixes(), entry.group(), is_best ? best : others);
   });
   return best + others;
@@ -242,8 +244,13 @@ std::string absence_from_kernel(const Router& router, const Entry& entry, bool j
 std::string unmet_conditions(const Router& router, const Prefix& prefix, bool json) {
   const Originator& originator = router.originator();
   if (originator.is_listed(prefix) || originator.live().find(prefix) != nullptr) return {};
+  std::vector<std::string> reasons = conditions_for(router.config(), prefix);
+  if (const NetworkView* host = router.host_view()) {
+    std::ranges::move(why_not_redistributed(router.config(), *host, prefix),
+                      std::back_inserter(reasons));
+  }
   std::string out;
-  for (const std::string& reason : conditions_for(router.config(), prefix)) {
+  for (const std::string& reason : reasons) {
     out += json ? json_line(
                       {{"kind", "origination"}, {"prefix", to_string(prefix)}, {"reason", reason}})
                 : fmt::format("Not originated: {}.\n", to_text(reason));
