@@ -6,7 +6,6 @@
 #include "lab/run/player.hpp"
 #include "lab/run/work_folder.hpp"
 #include "lab/support/interruption.hpp"
-#include "lab/support/parallel.hpp"
 #include "lab/support/refusal.hpp"
 #include "shell/io/descriptor_limit.hpp"
 
@@ -42,16 +41,6 @@ void claim_resources() {
   setpriority(PRIO_PROCESS, 0, -20);
 }
 
-void warn_of_crowding(const Scenario& scenario, const RunOptions& options) {
-  constexpr std::size_t most_on_a_core = 75;
-  const std::size_t cores = usable_cores() * std::max<std::size_t>(1, options.hosts.size());
-  if (scenario.routers.size() <= most_on_a_core * cores) return;
-  fmt::print(stderr,
-             "Each core has {} daemons. With more than {}, deadlines and checks may fail for want "
-             "of processor time.\n",
-             (scenario.routers.size() + cores - 1) / cores, most_on_a_core);
-}
-
 void stay_up(Exchange& exchange, const std::filesystem::path& folder) {
   fmt::print(stderr,
              "\nThe exchange stays up until Ctrl-C. Look around with, for instance:\n"
@@ -80,7 +69,6 @@ void run(const RunOptions& options, const std::function<void(const Record&)>& re
     churning.clear();
   }
 
-  warn_of_crowding(scenario, options);
   claim_resources();
   catch_interruptions();
   WorkFolder folder{options.work_folder};
