@@ -44,6 +44,8 @@ struct SavedSession {
   Bytes our_open;
   Instant last_heard;
   std::vector<NeighborNumber> further_numbers;  // under which its further paths are saved
+  // Set if any are in use, so that a program which could not read their records refuses the state.
+  std::optional<std::uint16_t> features{};
 
   void carry(auto& archive) {
     archive("neighbor", neighbor);
@@ -52,6 +54,7 @@ struct SavedSession {
     archive("our open", our_open);
     archive("last heard", last_heard);
     archive("further number", further_numbers);
+    archive("features", features);
   }
 };
 
@@ -81,6 +84,8 @@ void load_session(Loading& loading, Neighbor& neighbor, const SavedSession& save
   neighbor.session().take_over_agreement(value_or_throw(
       negotiate(value_or_throw(decode_open(saved.our_open)),
                 value_or_throw(decode_open(connection.their_open)), neighbor.config().session)));
+  if (const Features used{saved.features.value_or(0)}; (used & our_features) != used)
+    throw Error{"a session uses features that it lacks"};
   neighbor.take_over_session(saved.last_heard);
   loading.router.rib().exporter().cancel_resend(neighbor.slot());
   loading.slots[saved.neighbor] = neighbor.slot();
@@ -103,13 +108,15 @@ void save_neighbors(Router& router, Saver& state) {
     if (connection == nullptr) continue;
     Buffer open;
     encode(connection->agreement.ours, open);
+    const std::uint16_t features = connection->agreement.features().bits;
     state.group("session", [&](Saver& record) {
       SavedSession{neighbor->slot(),
                    connection->id,
                    neighbor->session().is_outbound(*connection),
                    open.bytes().subspan(header_size),
                    router.selection().sources()[neighbor->slot()].last_heard,
-                   {neighbor->slots().begin() + 1, neighbor->slots().end()}}
+                   {neighbor->slots().begin() + 1, neighbor->slots().end()},
+                   features != 0 ? std::optional{features} : std::nullopt}
           .carry(record);
       connection->carry(record);
     });

@@ -122,7 +122,7 @@ void save_questions(Router& router, Saver& state) {
   };
   router.rib().exporter().holds().questions().for_each_asker(save);
   for (const auto& outbox : router.output().outboxes()) {
-    outbox->owed_answers().for_each(~SlotMask{0}, [&](unsigned position, std::uint16_t path) {
+    outbox->owed_answers().for_each(~SlotMask{0}, [&](unsigned position, QuestionId path) {
       save({slot_at(outbox->recipients().bank(), position), path});
     });
   }
@@ -131,7 +131,7 @@ void save_questions(Router& router, Saver& state) {
 // The askers have heard nothing during the pause, so they get a WAIT at once.
 void load_questions(Loading& loading) {
   Exporter& exporter = loading.router.rib().exporter();
-  std::vector<std::pair<NeighborNumber, std::uint16_t>> questions;
+  std::vector<std::pair<NeighborNumber, QuestionId>> questions;
   loading.state("question?", questions);
   for (const auto& [asker, path] : questions) exporter.take_question(loading.slot_of(asker), path);
   for (const auto& [asker, path] : std::map(questions.begin(), questions.end())) {

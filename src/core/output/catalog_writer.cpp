@@ -10,8 +10,7 @@ void CatalogWriter::write(const Record& record, SlotMask recipients) {
 }
 
 void CatalogWriter::write(const Record& record, NamedSet set, SlotMask recipients) {
-  if ((recipients & owed_blame_) != 0) write(blame_, recipients & owed_blame_);
-  owed_blame_ &= ~recipients;
+  write_blame(recipients);
   record_.clear();
   encode(record, record_);
   encode(set.entries, set.size, record_);
@@ -23,11 +22,34 @@ void CatalogWriter::write(const Record& record, NamedSet set, SlotMask recipient
   }
 }
 
-void CatalogWriter::follow(const Blames& blames, Instant now) {
+void CatalogWriter::owe(const Record& record, unsigned position) {
+  constexpr std::size_t most_owed = 2048;
+  std::vector<Record>& records = owed_records_[position];
+  if (records.size() < most_owed) records.push_back(record);
+  owed_ |= bit(position);
+}
+
+void CatalogWriter::remove_recipient(unsigned position) {
+  owed_records_.erase(position);
+  owed_ &= ~bit(position);
+}
+
+void CatalogWriter::begin_round(const Blames& blames, Instant now, SlotMask ready,
+                                SlotMask with_bad_news) {
+  for (const unsigned position : SetBits{ready & owed_}) {
+    for (const Record& record : owed_records_[position]) write(record, bit(position));
+    remove_recipient(position);
+  }
   if (std::exchange(blame_edition_, blames.edition()) != blames.edition())
     owed_blame_ = ~SlotMask{0};
   if (!blames.is_fresh(now)) owed_blame_ = 0;
   if (owed_blame_ != 0) blame_ = blames.record(now);
+  write_blame(ready & with_bad_news);
+}
+
+void CatalogWriter::write_blame(SlotMask among) {
+  if ((among & owed_blame_) != 0) write(blame_, among & owed_blame_);
+  owed_blame_ &= ~among;
 }
 
 // A hold timer restarts only on a whole message, so on a slow link small ones are safer.

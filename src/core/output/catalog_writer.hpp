@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "core/output/blames.hpp"
 #include "core/output/recipients.hpp"
 
@@ -23,8 +25,13 @@ class CatalogWriter {
   void write(const Record& record, SlotMask recipients);
   // An ANNOUNCE or a WITHDRAW.
   void write(const Record& record, NamedSet set, SlotMask recipients);
-  // Call before each round. A new blame goes ahead of each recipient's next route.
-  void follow(const Blames& blames, Instant now);
+  // One that leads the recipient's next round. It is dropped if thousands are owed already.
+  void owe(const Record& record, unsigned position);
+  [[nodiscard]] SlotMask owed() const { return owed_; }
+  void remove_recipient(unsigned position);
+  // Writes those. A new blame goes ahead of each recipient's next route by name, and at once to
+  // those who have bad news coming, which may be in UPDATEs.
+  void begin_round(const Blames& blames, Instant now, SlotMask ready, SlotMask with_bad_news);
   // Call before the recipients' buffers are flushed. Returns who has had a record since the last
   // call.
   SlotMask finish() { return std::exchange(open_, 0); }
@@ -39,6 +46,7 @@ class CatalogWriter {
     std::size_t end = 0;
   };
 
+  void write_blame(SlotMask among);
   void append(SlotMask recipients);
 
   const Recipients& recipients_;
@@ -48,6 +56,8 @@ class CatalogWriter {
   Record blame_;
   std::uint64_t blame_edition_ = 0;
   SlotMask owed_blame_ = 0;
+  std::map<unsigned, std::vector<Record>> owed_records_;  // by position
+  SlotMask owed_ = 0;
 };
 
 }  // namespace kestrel

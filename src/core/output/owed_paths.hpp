@@ -4,15 +4,29 @@
 
 #include "core/table/ids.hpp"
 #include "core/table/row_set.hpp"
+#include "core/wire/catalog_records.hpp"
 
 namespace kestrel {
+
+// What a question is known by: a path's number, or above those the serial of an ASK_ROUTE.
+using QuestionId = std::uint32_t;
+constexpr QuestionId route_question(std::uint16_t serial) { return QuestionId{1} << 16 | serial; }
+constexpr bool is_route_question(QuestionId id) { return id >= route_question(0); }
+
+// An ASK, an ANSWER or a WAIT.
+inline Record record_about(RecordKind kind, QuestionId id) {
+  const auto number = static_cast<std::uint16_t>(id);
+  if (kind == RecordKind::answer && is_route_question(id))
+    return {.kind = RecordKind::answer_route, .serial = number};
+  return {.kind = kind, .path = number};
+}
 
 // The paths for which each of a bank's recipients is owed one kind of record. A hub can owe
 // hundreds of thousands at once, so each is a bit.
 class OwedPaths {
  public:
   [[nodiscard]] SlotMask recipients() const { return recipients_; }
-  void add(unsigned position, std::uint16_t path) {
+  void add(unsigned position, QuestionId path) {
     paths_[position].add(path);
     recipients_ |= bit(position);
   }
@@ -24,7 +38,7 @@ class OwedPaths {
   void for_each(SlotMask among, const auto& visit) const {
     for (const unsigned position : SetBits{among & recipients_})
       paths_.at(position).for_each(
-          [&](auto path) { visit(position, static_cast<std::uint16_t>(path)); });
+          [&](auto path) { visit(position, static_cast<QuestionId>(path)); });
   }
 
  private:

@@ -77,6 +77,7 @@ class RouteWriter {
   [[nodiscard]] std::size_t written() const { return updates_.written() + bytes_by_name_; }
 
   CatalogWriter& records() { return records_; }
+  [[nodiscard]] const CatalogWriter& records() const { return records_; }
   CatalogNames& names() { return names_; }
   [[nodiscard]] const CatalogNames& names() const { return names_; }
   SentPaths& paths() { return paths_; }

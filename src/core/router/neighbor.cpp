@@ -414,6 +414,8 @@ void Neighbor::join_table(Instant last_heard) {
   parts_.rib.add_neighbor(source, import_profile(slot_, connection.link, connection.agreement),
                           {export_profile(connection), &connection.output(), &history_.sent,
                            connection.agreement.catalogs});
+  if (connection.agreement.features().has(Feature::route_questions))
+    parts_.rib.exporter().holds().questions().allow_examples(slot_);
   join_with_further_slots();
   if (config_.session.relationship == Relationship::route_server_client &&
       connection.agreement.hold_time != Seconds{0}) {
@@ -512,7 +514,8 @@ std::expected<void, Notification> Neighbor::catalog_message_received(Bytes body,
                        history_.updates_received,
                        now,
                        reading_,
-                       session_.established()->sync}
+                       session_.established()->sync,
+                       session_.established()->agreement.features()}
       .read(body);
 }
 

@@ -109,6 +109,7 @@ std::optional<std::string_view> Concessions::note_refusal(const Open& ours, cons
 Open Concessions::reduced(Open ours, Offer offer) const {
   if (offer == Offer::everything || theirs_.is_from_kestrel()) return ours;
   ours.catalogs = false;
+  ours.features = {};
   const Open shared = offer == Offer::bare ? Open{} : theirs_;
   if (!shared.reflects.has_value()) ours.reflects.reset();
   if (offer == Offer::standard) return ours;

@@ -89,6 +89,7 @@ Open make_open(Speaker self, const SessionConfig& neighbor, bool offers_catalogs
   if (const auto roles = roles_for(neighbor.relationship)) open.role = roles->ours;
   if (neighbor.negotiates_meds) open.reflects = reflects;
   open.catalogs = neighbor.route_groups && offers_catalogs;
+  if (open.catalogs) open.features = our_features;
   open.restart = restart_capability(neighbor, has_restarted);
   for (const Family family : all_families)
     open.add_path[family] = open.families[family] ? neighbor.add_path : AddPath::off;

@@ -31,6 +31,10 @@ struct Agreement {
   // Those in which we send path identifiers. The dialect has those in which they come.
   [[nodiscard]] PerFamily<bool> sent_with_path_ids() const;
 
+  [[nodiscard]] Features features() const {
+    return catalogs ? ours.features & theirs.features : Features{};
+  }
+
   [[nodiscard]] bool tells_who_reflects() const {
     return ours.reflects.has_value() && theirs.reflects.has_value();
   }

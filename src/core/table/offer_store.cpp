@@ -35,6 +35,14 @@ OfferStore::OfferStore(std::uint64_t seed, Budget& budget) : seed_{seed}, budget
   entries_[0] = {};
 }
 
+void OfferStore::forget_path_numbers(Slot source) {
+  if (source >= shares_.size()) return;
+  for (const std::uint32_t index : shares_[source].blocks) {
+    for (const unsigned at : SetBits{blocks_[index].used})
+      entries_[index * block_size + at].path = 0;
+  }
+}
+
 std::uint32_t OfferStore::hash(Offer::Words words) const {
   return static_cast<std::uint32_t>(XXH3_64bits_withSeed(words.data(), words.size_bytes(), seed_));
 }

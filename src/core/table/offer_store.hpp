@@ -66,9 +66,16 @@ class OfferStore {
     return entries_[number_of(id)].heard_in == turn_;
   }
   void end_turn() { ++turn_; }
-  // What its source last called it on the wire.
-  void set_path_number(OfferId id, std::uint16_t number) { entries_[number_of(id)].path = number; }
-  [[nodiscard]] std::uint16_t path_number(OfferId id) const { return entries_[number_of(id)].path; }
+  // What its source last called it on the wire, in the present session. The highest number stands
+  // for none, and is stored as zero.
+  static constexpr std::uint16_t no_path_number = 0xffff;
+  void set_path_number(OfferId id, std::uint16_t number) {
+    entries_[number_of(id)].path = number + 1;
+  }
+  [[nodiscard]] std::uint16_t path_number(OfferId id) const {
+    return entries_[number_of(id)].path - 1;
+  }
+  void forget_path_numbers(Slot source);
 
   // All three count unused offers too.
   [[nodiscard]] std::size_t size() const { return size_; }

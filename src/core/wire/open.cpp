@@ -15,6 +15,8 @@ constexpr std::uint8_t capabilities_parameter = 2;
 constexpr std::uint8_t long_form_marker = 255;  // RFC 9072
 constexpr std::uint32_t catalogs_magic = 0x4b524750;
 constexpr std::uint8_t catalogs_length = 5;
+constexpr std::uint32_t features_magic = 0x4b524654;  // KRFT
+constexpr std::uint8_t features_length = 6;
 constexpr std::uint32_t meds_magic = 0x4b52464c;      // KRFL
 constexpr std::uint32_t old_meds_magic = 0x4b4d4544;  // KMED
 constexpr std::uint8_t meds_length = 5;
@@ -189,7 +191,11 @@ class OpenDecoder {
         }
         break;
       case Capability::catalogs:
-        if (value.rest().size() >= catalogs_length && value.u32() == catalogs_magic) {
+        if (value.rest().size() >= features_length &&
+            load_big_u32(value.rest().data()) == features_magic) {
+          value.u32();
+          open_.features = {value.u16()};
+        } else if (value.rest().size() >= catalogs_length && value.u32() == catalogs_magic) {
           const bool is_ours = value.u8() == catalogs_version && value.rest().empty();
           (is_ours ? open_.catalogs : open_.has_other_version) = true;
         }
@@ -251,6 +257,11 @@ Buffer encode_capabilities(const Open& open) {
     begin(Capability::meds, meds_length);
     out.u32(meds_magic);
     out.u8(*open.reflects ? reflects_flag : 0);
+  }
+  if (open.catalogs && open.features != Features{}) {
+    begin(Capability::catalogs, features_length);
+    out.u32(features_magic);
+    out.u16(open.features.bits);
   }
   if (open.catalogs) {
     begin(Capability::catalogs, catalogs_length);

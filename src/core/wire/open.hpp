@@ -6,6 +6,7 @@
 #include "core/base/add_path.hpp"
 #include "core/base/address.hpp"
 #include "core/base/buffer.hpp"
+#include "core/wire/features.hpp"
 #include "core/wire/notification.hpp"
 
 namespace kestrel {
@@ -48,6 +49,7 @@ struct Open {
   std::optional<RestartCapability> restart{};
   PerFamily<AddPath> add_path{};
   bool is_old_reflector = false;  // see router/med_rule.hpp. Only read, never sent
+  Features features{};            // sent only along with `catalogs`
 
   [[nodiscard]] bool is_from_kestrel() const { return catalogs || has_other_version; }
   [[nodiscard]] bool restarts_gracefully() const { return restart && restart->lists_a_family(); }
