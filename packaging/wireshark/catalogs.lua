@@ -13,13 +13,14 @@ local MARKER = string.rep("\255", 16)
 local MOST_ENTRIES, BLOCK_SIZE, LONGEST_LABEL = 4096, 64, 32
 local TAIL_MARK, LONGEST_TAIL = 0xffffffff, 32
 local kinds = { "NAME", "WANT", "BODY", "HAVE", "REFUSE", "FORGET", "PATH", "ANNOUNCE", "WITHDRAW",
-                "BLAME", "ASK", "ANSWER", "WAIT", "SYNC", "SYNCED" }
+                "BLAME", "ASK", "ANSWER", "WAIT", "SYNC", "SYNCED", "ASK_ROUTE", "ANSWER_ROUTE" }
 local THESE, ALL_BUT, WORDS = 0, 1, 2
 local forms = { [THESE] = "these entries", [ALL_BUT] = "all entries but these", [WORDS] = "words" }
 local families = { "IPv4", "IPv6" }
 
 local fields = {
   version = ProtoField.uint8("kcat.version", "Version"),
+  features = ProtoField.uint16("kcat.features", "Features", base.HEX),
   kind = ProtoField.uint8("kcat.kind", "Record", base.DEC, kinds),
   number = ProtoField.uint16("kcat.number", "Number"),
   serial = ProtoField.uint16("kcat.serial", "Serial"),
@@ -35,6 +36,7 @@ local fields = {
   asn = ProtoField.uint32("kcat.asn", "AS to which a link was lost"),
   several = ProtoField.bool("kcat.several", "Links to several ASes were lost", 8, nil, 1),
   time = ProtoField.uint16("kcat.time", "Milliseconds for which that holds"),
+  distance = ProtoField.uint16("kcat.distance", "Distance from the origin"),
 }
 kcat.fields = fields
 local malformed = ProtoExpert.new("kcat.malformed", "Malformed message about catalogs",
@@ -208,6 +210,16 @@ local function read_name(body, tree)
   return { digest = digest:bytes():tohex() }
 end
 
+local function read_example(body, tree)
+  tree:add(fields.serial, body.take(2))
+  tree:add(fields.distance, body.take(2))
+  local family = body.take(1)
+  tree:add(fields.family, family)
+  require_that(families[family:uint()], "the family is unknown")
+  local prefix, range = read_prefix(body, family:uint())
+  tree:add(fields.prefix, range, prefix)
+end
+
 local function read_record(kind, body, pinfo, tree)
   local given = kind == "ASK" and numbers_given_by(pinfo.dst, pinfo.dst_port)
                 or numbers_given_by(pinfo.src, pinfo.src_port)
@@ -215,7 +227,10 @@ local function read_record(kind, body, pinfo, tree)
   if kind == "ASK" or kind == "ANSWER" or kind == "WAIT" then
     return read_path_number(body, pinfo, tree, given.paths)
   end
-  if kind == "SYNC" or kind == "SYNCED" then return tree:add(fields.serial, body.take(2)) end
+  if kind == "SYNC" or kind == "SYNCED" or kind == "ANSWER_ROUTE" then
+    return tree:add(fields.serial, body.take(2))
+  end
+  if kind == "ASK_ROUTE" then return read_example(body, tree) end
   if kind == "BLAME" then
     tree:add(fields.asn, body.take(4))
     tree:add(fields.several, body.take(1))
@@ -263,6 +278,8 @@ local function read_open(message, tree)
       if code == 239 and value:len() == 5 and value:string() == "KRGP\3" then
         local item = tree:add(kcat, value):append_text(" - Capability")
         item:add(fields.version, value(4, 1))
+      elseif code == 239 and value:len() >= 6 and value(0, 4):string() == "KRFT" then
+        tree:add(kcat, value):append_text(" - Features"):add(fields.features, value(4, 2))
       end
     end
   end

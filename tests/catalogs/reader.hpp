@@ -20,6 +20,8 @@ struct Record {
   Name name;               // of a NAME; Bindings adds it to a BODY
   View bytes;              // a body, or the specimen of a PATH
   Set set;
+  Body prefix;                 // of an ASK_ROUTE
+  std::uint16_t distance = 0;  // the same
   // Bindings adds these to a record with a set.
   std::shared_ptr<const Catalog> catalog;
   std::vector<std::uint16_t> entries;
@@ -57,12 +59,12 @@ inline void read_shape(Fields& fields, Name& name) {
   require(name.count >= 1 && name.count <= most_entries, "the count of entries is out of range");
 }
 
-inline Body read_prefix(Fields& fields, Family family) {
+inline Body read_prefix(Fields& fields, Family family, bool may_have_stray_bits = false) {
   const View start = fields.rest();
   const std::size_t length = fields.number(1);
   require(length <= (family == Family::ipv4 ? 32 : 128), "a prefix is too long");
   const View address = fields.take((length + 7) / 8);
-  require(length % 8 == 0 || (address.back() & 0xff >> length % 8) == 0,
+  require(may_have_stray_bits || length % 8 == 0 || (address.back() & 0xff >> length % 8) == 0,
           "a prefix has bits past its length");
   const View prefix = start.first(1 + address.size());
   return {prefix.begin(), prefix.end()};
@@ -161,10 +163,18 @@ inline std::vector<std::uint16_t> entries_of(const Set& set, std::size_t count) 
   return entries;
 }
 
+inline void read_example(Fields& fields, Record& record) {
+  record.serial = fields.number(2);
+  record.distance = fields.number(2);
+  const Family family{static_cast<std::uint8_t>(fields.number(1))};
+  require(family == Family::ipv4 || family == Family::ipv6, "the family is unknown");
+  record.prefix = read_prefix(fields, family, true);
+}
+
 inline Record read_record(Fields& fields) {
   Record record{.kind = Kind{static_cast<std::uint8_t>(fields.number(1))}};
   const Kind kind = record.kind;
-  require(kind >= Kind::name && kind <= Kind::synced, "a record's kind is unknown");
+  require(kind >= Kind::name && kind <= Kind::answer_route, "a record's kind is unknown");
   if (kind <= Kind::forget || kind == Kind::announce || kind == Kind::withdraw)
     record.number = fields.number(2);
   if (kind == Kind::path || kind == Kind::announce || (kind >= Kind::ask && kind <= Kind::wait))
@@ -180,7 +190,11 @@ inline Record read_record(Fields& fields) {
     case Kind::refuse:
     case Kind::sync:
     case Kind::synced:
+    case Kind::answer_route:
       record.serial = fields.number(2);
+      break;
+    case Kind::ask_route:
+      read_example(fields, record);
       break;
     case Kind::body:
       record.bytes = fields.take(fields.number(2));

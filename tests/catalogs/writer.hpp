@@ -88,6 +88,14 @@ inline Body blame_record(std::uint32_t asn, std::uint8_t flags = 0,
 inline Body ask_record(std::uint16_t path) { return begin_record(Kind::ask, path); }
 inline Body wait_record(std::uint16_t path) { return begin_record(Kind::wait, path); }
 inline Body answer_record(std::uint16_t path) { return begin_record(Kind::answer, path); }
+inline Body ask_route_record(std::uint16_t serial, std::uint16_t distance, View prefix,
+                             Family family = Family::ipv4) {
+  return joined(begin_record(Kind::ask_route, serial), number(distance, 2),
+                number(std::to_underlying(family), 1), prefix);
+}
+inline Body answer_route_record(std::uint16_t serial) {
+  return begin_record(Kind::answer_route, serial);
+}
 
 // An ANNOUNCE with that path, or a WITHDRAW. Without a set, of all entries.
 inline Body set_record(Kind kind, std::uint16_t bound, const Set& set = {},

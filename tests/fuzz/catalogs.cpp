@@ -58,7 +58,9 @@ class Conversation {
 
  private:
   void connect(std::size_t neighbor) {
-    sessions_.try_emplace(neighbor, stage_, library_, neighbor);
+    sessions_.try_emplace(
+        neighbor, stage_, library_, neighbor,
+        neighbor == 1 ? stage_.open_with_catalogs(neighbor) : stage_.open_with_features(neighbor));
   }
 
   void reconnect(std::size_t neighbor) {

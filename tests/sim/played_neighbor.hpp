@@ -17,7 +17,8 @@ class PlayedNeighbor {
         told{terms_of(stage, open)},
         stage_{stage},
         library_{library},
-        index_{index} {}
+        index_{index},
+        features_{open.features.bits} {}
   PlayedNeighbor(ScriptedRouter& stage, catalogs::Library& library, std::size_t index)
       : PlayedNeighbor{stage, library, index, stage.open_with_catalogs(index)} {}
 
@@ -29,6 +30,7 @@ class PlayedNeighbor {
       return;
     }
     for (const catalogs::Record& record : offered.read_catalogs(body, library_)) {
+      require_feature(record);
       if (record.is_reply()) told.turns().hear(record);
     }
   }
@@ -70,6 +72,7 @@ class PlayedNeighbor {
   std::map<catalogs::Kind, std::size_t> records_read;
   std::map<catalogs::Kind, std::uint16_t> last_path_read;
   std::vector<catalogs::Record> names_read;
+  std::vector<catalogs::Record> extensions_read;  // those that need a feature
   std::optional<ErrorCode> closed_with;
   // To a NAME. Nothing leaves it unanswered.
   std::optional<catalogs::Kind> reply = catalogs::Kind::want;
@@ -78,6 +81,10 @@ class PlayedNeighbor {
   static CatalogBook::Terms terms_of(const ScriptedRouter& stage, const Open& open) {
     return {open.families,
             {.four_byte_as = open.four_byte_as, .internal = open.asn == stage.router.config().asn}};
+  }
+
+  void require_feature(const catalogs::Record& record) const {
+    catalogs::require(catalogs::is_allowed(record.kind, features_), "a feature was not agreed");
   }
 
   // Returns the replies that are due.
@@ -98,6 +105,8 @@ class PlayedNeighbor {
 
   Body take(const catalogs::Record& record) {
     using enum catalogs::Kind;
+    require_feature(record);
+    if (record.kind > synced) extensions_read.push_back(record);
     ++records_read[record.kind];
     last_path_read[record.kind] = record.path;
     if (record.is_reply()) offered.turns().hear(record);
@@ -111,6 +120,7 @@ class PlayedNeighbor {
   ScriptedRouter& stage_;
   catalogs::Library& library_;
   std::size_t index_;
+  std::uint16_t features_;
   std::uint16_t serial_ = 0;
   std::map<std::uint16_t, std::uint16_t> serials_;  // of the router's numbers
   Buffer unsent_;

@@ -65,6 +65,11 @@ class ScriptedRouter : private Host {
     open.catalogs = true;
     return open;
   }
+  [[nodiscard]] Open open_with_features(std::size_t neighbor) const {
+    Open open = open_with_catalogs(neighbor);
+    open.features = our_features;
+    return open;
+  }
   static Buffer greeting(const Open& open) {
     Buffer messages;
     encode(open, messages);

@@ -27,9 +27,9 @@ class Holds : private RowFollower {
   using LeavesOut = std::function<bool(OfferId, OfferId, OfferId)>;
 
   // `released(row)` hears of a hold that ends without a decision.
-  Holds(Table& table, Installer& installer, std::uint64_t seed,
-        std::function<void(RecordKind, Questions::Party)> send, std::function<void(RowId)> released,
-        std::function<bool(OfferId)> has_audience, LeavesOut leaves_out);
+  Holds(Table& table, Installer& installer, std::uint64_t seed, Questions::Senders send,
+        std::function<void(RowId)> released, std::function<bool(OfferId)> has_audience,
+        LeavesOut leaves_out);
 
   void set_time(Instant now) { now_ = now; }
   void set_own_id(RouterId id) { own_id_ = id; }
@@ -51,6 +51,8 @@ class Holds : private RowFollower {
   [[nodiscard]] bool is_idle() const { return active_.empty() && !questions_.owes_answers(); }
   // Our own link to that network has failed.
   void blame(Asn asn) { blames_.accuse({asn}, Blames::memory, now_); }
+  // About the route that the asker has from us for that prefix, or `PrefixIndex::absent` if none.
+  void take_question(Questions::Party asker, PrefixId id, std::uint16_t distance);
   Blames& blames() { return blames_; }
   Questions& questions() { return questions_; }
 
@@ -64,8 +66,9 @@ class Holds : private RowFollower {
     Stay stay : 2 = Stay::no;
     bool is_asked : 1 = false;
     bool is_timed : 1 = false;
-    bool is_blamed : 1 = false;  // the route left passed through the network to blame
-    std::uint8_t losses = 0;     // during this hold; of a stay, how often it was prolonged
+    bool is_blamed : 1 = false;   // the route left passed through the network to blame
+    bool is_barring : 1 = false;  // it is held, and keeps back the answers about the route left
+    std::uint8_t losses = 0;      // during this hold; of a stay, how often it was prolonged
     // These three outlast it. A false match only changes the length of a hold.
     std::uint16_t fallback = 0;
     std::uint8_t fallbacks = 0;
@@ -92,6 +95,7 @@ class Holds : private RowFollower {
                                        Duration most) const;
   void stay(RowId row, OfferId working, OfferId best);
   void hold(const Decision& decision, Cause cause);
+  void bar_answers(Hold& hold);
   unsigned count_fallback(RowId row, OfferId backup);
   void keep_count(Hold& hold) const;
   void start_timer(RowId row, Duration length);

@@ -1,5 +1,7 @@
 #include "core/output/questions.hpp"
 
+#include "core/output/route_examples.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -12,12 +14,28 @@ constexpr Duration between_waits = Milliseconds{300};
 constexpr Duration lull = Milliseconds{350};
 // A neighbor that only says WAIT gains no more than this.
 constexpr Duration longest_extension = Seconds{8};
+// For each neighbor and direction. A provider's table has a hundred times as many routes, and takes
+// longer to send than the timer that stands in for their questions.
+constexpr std::uint32_t most_examples = 1024;
 
 Instant end_of_wait(Instant began, Instant last_sign, Duration length) {
   return std::clamp(last_sign, began, began + longest_extension) + length;
 }
 
 }  // namespace
+
+bool Questions::can_ask_by_example(OfferId id) const {
+  const Slot slot = table_.offers.source_of(id);
+  if (slot >= neighbors_.size() || !neighbors_[slot].takes_examples) return false;
+  if (neighbors_[slot].examples < most_examples) return true;
+  const auto found = paths_.find(number_of(id));
+  return found != paths_.end() && found->second.example;
+}
+
+void Questions::set_example(OfferId id, Path& path, const RouteExample& example) {
+  if (!path.example) ++neighbor_at(table_.offers.source_of(id)).examples;
+  path.example = std::make_unique<RouteExample>(example);
+}
 
 bool Questions::wait_for(OfferId id, RowId row, Instant now) {
   Path& path = paths_[number_of(id)];
@@ -26,6 +44,11 @@ bool Questions::wait_for(OfferId id, RowId row, Instant now) {
     path.rows.clear();
     path.ask_at = now + wait_before_asking;
     due_.push_back(number_of(id));
+  }
+  if ((!is_named(id) || !has_number(id)) && (path.waiting == 1 || !path.example)) {
+    PrefixGroup room;
+    if (const auto ids = table_.rows.members(row, room); !ids.empty() && ids[0].prefixes != 0)
+      set_example(id, path, example_of(table_, id, first_of(ids[0])));
   }
   path.rows.push_back(row);
   return true;
@@ -52,8 +75,14 @@ bool Questions::is_staying(const Path& path) const {
   return stays(path) || (heir != paths_.end() && stays(heir->second));
 }
 
-void Questions::take_question(Party asker, OfferId id) {
+void Questions::take_question(Party asker, OfferId id, std::optional<RouteExample> example) {
+  if (is_route_question(asker.path) && neighbor_at(asker.slot).owed_answers >= most_examples) {
+    events_.send.by_number(RecordKind::answer, asker);
+    return;
+  }
   Path& path = paths_[number_of(id)];
+  if (example && !(is_named(id) && has_number(id)) && can_ask_by_example(id))
+    set_example(id, path, *example);
   if (std::ranges::count(path.askers, asker) + std::ranges::count(path.barred, asker) == 0) {
     path.askers.push_back(asker);
     ++askers_;
@@ -92,7 +121,8 @@ Instant Questions::send_waits(Instant now) {
   if (next_waits_ == never) next_waits_ = now + between_waits;
   if (now < next_waits_) return next_waits_;
   for (Slot slot = 0; const Neighbor& neighbor : neighbors_) {
-    if (neighbor.owed_answers != 0) events_.send(RecordKind::wait, {slot, neighbor.last_question});
+    if (neighbor.owed_answers != 0)
+      events_.send.by_number(RecordKind::wait, {slot, neighbor.last_question});
     ++slot;
   }
   return next_waits_ = now + between_waits;
@@ -116,6 +146,7 @@ void Questions::remove_neighbor(Slot slot) {
       askers_ -= gone.size();
       parties->erase(gone.begin(), gone.end());
     }
+    if (table_.offers.source_of(offer_id(number, {})) == slot) path.example.reset();
     due_.push_back(number);
   }
 }
@@ -137,22 +168,28 @@ Instant Questions::run(Instant now, Duration timer) {
     Instant& wakes_at = paths_[alarms_.top().second].wakes_at;
     if (wakes_at == alarms_.top().first) wakes_at = never;
   }
-  if (now >= next_purge_ && !paths_.empty()) {
-    next_purge_ = now + 2 * patience;
-    erase_if(paths_, [&](const auto& entry) {
-      const Path& path = entry.second;
-      return path.waiting == 0 && path.bars == decltype(path.bars){} && path.askers.empty() &&
-             path.barred.empty() && path.good_until < now && !is_staying(path);
-    });
-    const auto is_kept = [this](OfferNumber number) { return paths_.contains(number); };
-    for (Neighbor& neighbor : neighbors_) {
-      erase_if(neighbor.asked,
-               [&](const auto& entry) { return std::ranges::none_of(entry.second, is_kept); });
-      if (neighbor.asked.empty()) neighbor.asked.rehash(0);
-    }
-    if (paths_.empty()) paths_ = decltype(paths_){};
-  }
+  if (now >= next_purge_ && !paths_.empty()) purge(now);
   return std::min(send_waits(now), alarms_.empty() ? never : alarms_.top().first);
+}
+
+void Questions::purge(Instant now) {
+  next_purge_ = now + 2 * patience;
+  erase_if(paths_, [&](const auto& entry) {
+    const Path& path = entry.second;
+    return path.waiting == 0 && path.bars == decltype(path.bars){} && path.askers.empty() &&
+           path.barred.empty() && path.good_until < now && !is_staying(path);
+  });
+  const auto is_kept = [this](OfferNumber number) { return paths_.contains(number); };
+  for (Neighbor& neighbor : neighbors_) {
+    erase_if(neighbor.asked,
+             [&](const auto& entry) { return std::ranges::none_of(entry.second, is_kept); });
+    if (neighbor.asked.empty()) neighbor.asked.rehash(0);
+    neighbor.examples = 0;
+  }
+  for (const auto& [number, path] : paths_) {
+    if (path.example) ++neighbor_at(table_.offers.source_of(offer_id(number, {}))).examples;
+  }
+  if (paths_.empty()) paths_ = decltype(paths_){};
 }
 
 void Questions::attend_to(OfferNumber number, Instant now, Duration timer) {
@@ -180,13 +217,13 @@ void Questions::attend_to(OfferNumber number, Instant now, Duration timer) {
 Instant Questions::ask(OfferNumber number, Path& path, Instant now, Duration timer) {
   if (path.askers.empty() && path.waiting == 0) return never;
   const OfferId id = offer_id(number, {});
-  const Party party{table_.offers.source_of(id), table_.offers.path_number(id)};
-  const Source& source = table_.sources[party.slot];
-  Neighbor& neighbor = neighbor_at(party.slot);
+  const Source& source = table_.source_of(id);
+  Neighbor& neighbor = neighbor_at(table_.offers.source_of(id));
+  if (!neighbor.takes_examples) path.example.reset();  // the number has gone to another source
+  const bool can_ask = path.example || has_number(id);
   const auto end = [&] {
-    return source.takes_catalogs && !neighbor.is_mute
-               ? end_of_wait(path.asked_at, neighbor.last_sign, patience)
-               : path.asked_at + timer;
+    return can_ask && !neighbor.is_mute ? end_of_wait(path.asked_at, neighbor.last_sign, patience)
+                                        : path.asked_at + timer;
   };
   if (path.asked_at != never && now < end()) return end();
   // A question that nobody has waited for to its end says nothing to the next.
@@ -194,17 +231,28 @@ Instant Questions::ask(OfferNumber number, Path& path, Instant now, Duration tim
   // If we were paused, the source has had that time to show that it is not.
   const bool is_silent =
       path.waiting != 0 && source.last_heard < path.ask_at && now >= path.ask_at + patience;
-  neighbor.is_mute |= is_unanswered && neighbor.last_sign < path.asked_at;
+  neighbor.is_mute |= can_ask && is_unanswered && neighbor.last_sign < path.asked_at;
   if (is_unanswered || is_silent) return now;
   path.asked_at = never;
   if (path.askers.empty() && now < path.ask_at) return path.ask_at;
   path.asked_at = now;
-  if (source.takes_catalogs) {
-    events_.send(RecordKind::ask, party);
-    Numbers& asked = neighbor.asked[party.path];
-    if (std::ranges::count(asked, number) == 0) asked.push_back(number);
-  }
+  if (can_ask) send_question(id, path);
   return end();
+}
+
+void Questions::send_question(OfferId id, const Path& path) {
+  const Slot slot = table_.offers.source_of(id);
+  Neighbor& neighbor = neighbor_at(slot);
+  if (path.example) {
+    const std::uint16_t serial = ++neighbor.last_serial;
+    events_.send.by_example(
+        slot, {.kind = RecordKind::ask_route, .serial = serial, .example = *path.example});
+    neighbor.asked[route_question(serial)] = {number_of(id)};
+    return;
+  }
+  events_.send.by_number(RecordKind::ask, {slot, table_.offers.path_number(id)});
+  Numbers& asked = neighbor.asked[table_.offers.path_number(id)];
+  if (std::ranges::count(asked, number_of(id)) == 0) asked.push_back(number_of(id));
 }
 
 // An answer must not pass the news that we hold back, nor that of a sweep.
@@ -222,7 +270,7 @@ Instant Questions::answer(Path& path, const Source& source, Instant now) {
     if (!is_circular && now < earliest + patience) return std::min(now + lull, earliest + patience);
   }
   for (const Party asker : path.barred) {
-    events_.send(RecordKind::answer, asker);
+    events_.send.by_number(RecordKind::answer, asker);
     --neighbor_at(asker.slot).owed_answers;
   }
   askers_ -= path.barred.size();

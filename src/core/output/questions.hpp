@@ -4,8 +4,8 @@
 #include <functional>
 #include <queue>
 
+#include "core/output/owed_paths.hpp"
 #include "core/table/table.hpp"
-#include "core/wire/catalog_records.hpp"
 
 namespace kestrel {
 
@@ -14,18 +14,23 @@ namespace kestrel {
 // We ask a path's source, which asks its own, up to the origin. An answer says: "all that I knew of
 // this path when you asked has reached you". So the routes of a dead path are withdrawn before
 // their answer comes. Each step leads to the path that this one was made from, so questions never
-// go round in a circle.
+// go round in a circle. A route that has no path number is named by an example
+// (route_examples.hpp).
 class Questions {
  public:
-  // A neighbor, and its number or ours for a path.
+  // A neighbor, and a question of its own or of ours.
   struct Party {
     Slot slot = local_slot;
-    std::uint16_t path = 0;
+    QuestionId path = 0;
 
     auto operator<=>(const Party&) const = default;
   };
+  struct Senders {
+    std::function<void(RecordKind, Party)> by_number;
+    std::function<void(Slot, const Record&)> by_example;
+  };
   struct Events {
-    std::function<void(RecordKind, Party)> send;
+    Senders send;
     // These rows have waited for the path, or did at some time.
     std::function<void(OfferNumber, std::span<const RowId>)> vouched_for;
   };
@@ -34,9 +39,13 @@ class Questions {
 
   Questions(const Table& table, Events events) : table_{table}, events_{std::move(events)} {}
 
+  // Until its session ends, it takes ASK_ROUTE.
+  void allow_examples(Slot slot) { neighbor_at(slot).takes_examples = true; }
   [[nodiscard]] bool can_ask_about(OfferId id) const {
-    return is_named(id) && table_.source_of(id).takes_catalogs;
+    return (is_named(id) && has_number(id)) || can_ask_by_example(id);
   }
+  // Some neighbor may be waiting for an answer about it.
+  [[nodiscard]] bool is_open(OfferId id) const { return paths_.contains(number_of(id)); }
   // False if an answer has come lately. Otherwise cease_waiting() must follow.
   bool wait_for(OfferId id, RowId row, Instant now);
   // A row that waits has split.
@@ -47,8 +56,8 @@ class Questions {
   // rule changes nothing that they see.
   void note_heir(OfferId id, OfferId heir) { paths_[number_of(id)].heir = heir; }
 
-  // `id` is what that number of ours stood for, or `none` if only an earlier program knew.
-  void take_question(Party asker, OfferId id);
+  // `id` is the route that the asker means, or `none` if there is nobody to ask about that.
+  void take_question(Party asker, OfferId id, std::optional<RouteExample> example = {});
   void take_answer(Party source, Instant now);
   void take_wait(Slot source, Instant now);
   // Call when its state changes. No answer will come over a link that is cut.
@@ -78,6 +87,7 @@ class Questions {
     Instant wakes_at = never;
     bool is_answered = false;  // since it was last attended to
     OfferId heir = OfferId::none;
+    std::unique_ptr<RouteExample> example;  // set if it is to be asked about by that
     std::vector<RowId> rows;
     Parties askers;
     Parties barred;  // whose answers wait only for the bars
@@ -85,14 +95,25 @@ class Questions {
 
   using Numbers = boost::container::small_vector<OfferNumber, 2>;
   struct Neighbor {
-    boost::unordered_flat_map<std::uint16_t, Numbers> asked;  // by its number for the path
-    Instant last_sign = Instant::min();                       // an answer or a WAIT
-    bool is_mute = false;  // it has let a wait run out, and given no sign since
-    std::uint16_t last_question = 0;
+    boost::unordered_flat_map<QuestionId, Numbers> asked;
+    Instant last_sign = Instant::min();  // an answer or a WAIT
+    bool is_mute = false;                // it has let a wait run out, and given no sign since
+    bool takes_examples = false;
+    std::uint16_t last_serial = 0;  // of our ASK_ROUTE
+    std::uint32_t examples = 0;     // its paths that have one
+    QuestionId last_question = 0;
     std::uint32_t owed_answers = 0;
   };
 
   Neighbor& neighbor_at(Slot slot);
+  [[nodiscard]] bool has_number(OfferId id) const {
+    return table_.source_of(id).takes_catalogs &&
+           table_.offers.path_number(id) != OfferStore::no_path_number;
+  }
+  [[nodiscard]] bool can_ask_by_example(OfferId id) const;
+  void set_example(OfferId id, Path& path, const RouteExample& example);
+  void send_question(OfferId id, const Path& path);
+  void purge(Instant now);
   [[nodiscard]] bool is_staying(const Path& path) const;
   Instant send_waits(Instant now);
   void attend_to(OfferNumber number, Instant now, Duration timer);

@@ -22,7 +22,7 @@ CatalogReader::Outcome CatalogReader::read(Bytes message) {
     std::size_t count = 0;
     Outcome parsed;
     for (; count < records.size() && (count == 0 || !reader.empty()); ++count) {
-      if (parsed = read_record(reader, records[count]); !parsed) break;
+      if (parsed = read_record(reader, records[count], features); !parsed) break;
     }
     outcome = take(std::span{records}.first(count));
     if (outcome) outcome = parsed;
@@ -86,6 +86,12 @@ CatalogReader::Outcome CatalogReader::take(const Record& record) {
       break;
     case RecordKind::ask:
       exporter.take_question(source, record.path);
+      break;
+    case RecordKind::ask_route:
+      exporter.take_question(source, record.serial, record.example);
+      break;
+    case RecordKind::answer_route:
+      exporter.holds().questions().take_answer({source, route_question(record.serial)}, now);
       break;
     case RecordKind::wait:
       exporter.holds().questions().take_wait(source, now);

@@ -29,6 +29,7 @@ struct CatalogReader {
   Instant now;
   Progress& progress;
   Sync& sync;
+  Features features{};
 
  private:
   Outcome take(std::span<const Record> records);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/wire/nlri.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -20,6 +22,11 @@ bool has_bytes(RecordKind kind) { return kind == body || kind == path; }
 bool has_set(RecordKind kind) { return kind == announce || kind == withdraw; }
 bool has_path(RecordKind kind) {
   return kind == path || kind == announce || (kind >= ask && kind <= RecordKind::wait);
+}
+
+bool is_known(RecordKind kind, Features features) {
+  if (kind == ask_route || kind == answer_route) return features.has(Feature::route_questions);
+  return kind >= name && kind <= synced;
 }
 
 // These return the rule that is broken, if any.
@@ -50,6 +57,16 @@ const char* read_blame(Reader& reader, Blame& blamed) {
   return (flags & ~several_flag) != 0 ? "a blame has unknown flags" : nullptr;
 }
 
+const char* read_example(Reader& reader, RouteExample& example) {
+  example.distance = reader.u16();
+  const std::optional<Family> family = family_of(reader.u8(), unicast_safi);
+  const unsigned length = reader.u8();
+  if (!family) return "a question's family is unknown";
+  if (length > address_bits(*family)) return "a question's prefix is too long";
+  example.prefix = {Address{*family, reader.take(encoded_size(length) - 1)}, length};
+  return nullptr;
+}
+
 void encode_lead(Form form, std::size_t count, Buffer& out) {
   out.u16(static_cast<std::uint16_t>(std::to_underlying(form) << form_shift | count));
 }
@@ -68,9 +85,9 @@ std::unexpected<Notification> malformed_catalogs(std::string_view why) {
       Notification{ErrorCode::malformed_attribute_list, fmt::format("catalogs: {}", why)});
 }
 
-std::expected<void, Notification> read_record(Reader& reader, Record& record) {
+std::expected<void, Notification> read_record(Reader& reader, Record& record, Features features) {
   const RecordKind kind = record.kind = RecordKind{reader.u8()};
-  if (kind < name || kind > synced) return malformed_catalogs("a record's kind is unknown");
+  if (!is_known(kind, features)) return malformed_catalogs("a record's kind is unknown");
   const char* fault = nullptr;
   if (has_number(kind)) record.number = reader.u16();
   if (has_serial(kind)) record.serial = reader.u16();
@@ -80,6 +97,7 @@ std::expected<void, Notification> read_record(Reader& reader, Record& record) {
   if (kind == name) fault = read_name(reader, record.name);
   if (kind == blame) fault = read_blame(reader, record.blame);
   if (kind == blame) record.time = Milliseconds{reader.u16()};
+  if (kind == ask_route) fault = read_example(reader, record.example);
   if (kind == path && record.bytes.size() > largest_specimen) fault = "a specimen is too long";
   if (!reader.ok()) fault = "a record is cut short";
   if (fault != nullptr) return malformed_catalogs(fault);
@@ -122,6 +140,10 @@ void encode(const Record& record, Buffer& out) {
     out.u32(std::to_underlying(record.blame.asn));
     out.u8(record.blame.several ? several_flag : 0);
     out.u16(static_cast<std::uint16_t>(record.time.count()));
+  } else if (record.kind == ask_route) {
+    out.u16(record.example.distance);
+    out.u8(static_cast<std::uint8_t>(afi_of(record.example.prefix.family())));
+    encode(record.example.prefix, out);
   }
 }
 

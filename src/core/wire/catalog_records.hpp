@@ -4,6 +4,7 @@
 
 #include "core/base/time.hpp"
 #include "core/wire/catalog_body.hpp"
+#include "core/wire/features.hpp"
 #include "core/wire/message.hpp"
 
 // The records of docs/catalogs.md.
@@ -25,7 +26,9 @@ enum class RecordKind : std::uint8_t {
   answer,
   wait,
   sync,
-  synced
+  synced,
+  ask_route,
+  answer_route
 };
 
 inline constexpr std::uint8_t catalogs_version = 3;
@@ -39,6 +42,12 @@ struct Blame {
   bool several = false;  // so were links to others, lately
 
   bool operator==(const Blame&) const = default;
+};
+
+// Names a route that has no path number, by one of its prefixes.
+struct RouteExample {
+  Prefix prefix;
+  std::uint16_t distance = 0;  // from the origin. It falls with each router that is asked
 };
 
 // A set as it was read. Its meaning depends on the size of its catalog.
@@ -63,10 +72,12 @@ struct Record {
   Blame blame;
   Milliseconds time{};  // for which a blame lasts
   std::uint16_t path = 0;
+  RouteExample example{};
 };
 
 std::unexpected<Notification> malformed_catalogs(std::string_view why);
-std::expected<void, Notification> read_record(Reader& reader, Record& record);
+std::expected<void, Notification> read_record(Reader& reader, Record& record,
+                                              Features features = {});
 
 // Without its set, which must follow.
 void encode(const Record& record, Buffer& out);

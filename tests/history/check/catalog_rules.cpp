@@ -51,12 +51,13 @@ std::vector<bool> prefixes_below(const Record& record, RouterId top) {
 class Sender {
  public:
   Sender(const Record& record, RouterId router, SessionId session, std::string name, bool in_use,
-         Findings& findings)
+         std::uint16_t features, Findings& findings)
       : record_{record},
         router_{router},
         link_{*std::ranges::find(record.scenario.routers[router].links, session, &Link::session)},
         name_{std::move(name)},
         in_use_{in_use},
+        features_{features},
         findings_{findings} {}
 
   void say(const Event& event) {
@@ -116,10 +117,13 @@ class Sender {
     const bool is_name = record.kind == catalogs::Kind::name;
     if (is_body || is_name || catalogs::Bindings::needs_have(record.kind))
       read_replies(record, now);
+    catalogs::require(catalogs::is_allowed(record.kind, features_), "a feature is not in use");
     turns_.send(record);
     if (record.kind == catalogs::Kind::forget) findings_.count(Tally::catalogs_forgotten);
-    if (record.kind == catalogs::Kind::ask) findings_.count(Tally::questions);
-    if (record.kind == catalogs::Kind::answer) findings_.count(Tally::answers);
+    if (record.kind == catalogs::Kind::ask || record.kind == catalogs::Kind::ask_route)
+      findings_.count(Tally::questions);
+    if (record.kind == catalogs::Kind::answer || record.kind == catalogs::Kind::answer_route)
+      findings_.count(Tally::answers);
     if (is_name) {
       namings_[record.number] = {record.serial, now};
       check_privacy(record.name, now);
@@ -150,6 +154,7 @@ class Sender {
   const Link& link_;
   std::string name_;
   bool in_use_;
+  std::uint16_t features_;
   Findings& findings_;
   bool confirmed_ = false;
   RouteDecoder decoder_;
@@ -189,12 +194,14 @@ void check_sender(const Record& record, SessionId session, const SessionLife& li
       return may_guess(life, connection, side) &&
              (!far.is_usable() || connection.ends.at(side).established == forever);
     };
-    if (own && (is_on ? !own->is_usable() && !is_harmless_guess() : own->has_capability)) {
+    if (own && (is_on ? !own->is_usable() && !is_harmless_guess()
+                      : own->has_capability || own->features != 0)) {
       findings.broke(Rule::wrong_catalog_offer, now,
                      [&] { return name + (is_on ? " offers none" : " offers them"); });
     }
     const bool in_use = own && own->is_usable() && far.is_usable();
-    Sender sender{record, router, session, name, in_use, findings};
+    const std::uint16_t features = own ? own->features & far.features : 0;
+    Sender sender{record, router, session, name, in_use, features, findings};
     for (const Event* event : events) {
       if (event->side != side) sender.hear(*event);
     }

@@ -10,6 +10,7 @@ enum Capability : std::uint8_t { extended_messages = 6, four_byte_numbers = 65 }
 void read_capability(std::uint32_t code, ByteView value, CatalogOffer& offer) {
   offer.extended_messages |= code == extended_messages;
   offer.four_byte_numbers |= code == four_byte_numbers;
+  if (code == catalogs::capability_code) offer.features |= catalogs::features_in(value);
   offer.has_capability |=
       code == catalogs::capability_code && std::ranges::equal(value, catalogs::capability_value);
 }

@@ -47,6 +47,7 @@ struct CatalogOffer {
   bool has_capability = false;
   bool four_byte_numbers = false;
   bool extended_messages = false;
+  std::uint16_t features = 0;
 
   [[nodiscard]] bool is_usable() const {
     return has_capability && four_byte_numbers && extended_messages;

@@ -46,6 +46,10 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
   catalogs::require(!meaning.has_faulty_specimen, "a specimen is faulty");
   Transcript::Statement statement{.end = transcript.parsed};
   for (const catalogs::Record& record : meaning.records) {
+    catalogs::require(
+        catalogs::is_allowed(record.kind,
+                             transcript.features & session.socket->in().transcript.features),
+        "a record's feature was not agreed");
     if (record.kind == name) note_name(session, record);
     if (record.kind == forget) {
       transcript.awaited.end(record.number, witness_.world.now());

@@ -32,6 +32,7 @@ void Monitor::after_encoding(Socket& socket) {
       const auto open = std::span{stream.bytes}.subspan(start, message->size());
       if (is_antique) hide_modern_capabilities(open);
       transcript.offers_catalogs = !is_antique && offers_catalogs(open);
+      transcript.features = features_of(open);
       ++fruitless_opens_[socket.cable->to];
       transcript.reflects = says_it_reflects(open);
       transcript.is_true_about_reflecting = is_true_about_reflecting(socket);

@@ -56,23 +56,28 @@ void Monitor::note_question_or_reply(const LiveSession& session, const catalogs:
                                      Transcript::Statement& statement) {
   using enum catalogs::Kind;
   Transcript& transcript = session.socket->out.transcript;
-  if (record.kind == ask) {
+  const bool is_answer = record.kind == answer || record.kind == answer_route;
+  const Transcript::Question question = record.kind == ask_route || record.kind == answer_route
+                                            ? Transcript::about_a_route + record.serial
+                                            : record.path;
+  if (record.kind == ask || record.kind == ask_route) {
     ++tally_.questions;
-    statement.questions.push_back(record.path);
-    session.socket->in().transcript.asked_about.insert(record.path);
+    statement.questions.push_back(question);
+    session.socket->in().transcript.asked_about.insert(question);
   }
   if (record.kind == path) transcript.paths.insert(record.path);
-  if (record.kind == answer) transcript.unanswered.erase(record.path);
+  if (is_answer) transcript.unanswered.erase(question);
   if (record.kind == wait) transcript.said_wait_at = witness_.world.now();
-  statement.replies_to_questions |= record.kind == answer || record.kind == wait;
+  statement.replies_to_questions |= is_answer || record.kind == wait;
 }
 
 void Monitor::hear_questions(Socket& socket, const Transcript::Statement& statement) const {
   const Instant now = witness_.world.now();
   if (statement.replies_to_questions) socket.in().transcript.spoke_at = now;
   Transcript& out = socket.out.transcript;
-  for (const std::uint16_t path : statement.questions) {
-    if (out.paths.contains(path)) out.unanswered.try_emplace(path, now);
+  for (const Transcript::Question question : statement.questions) {
+    if (question >= Transcript::about_a_route || out.paths.contains(question))
+      out.unanswered.try_emplace(question, now);
   }
 }
 

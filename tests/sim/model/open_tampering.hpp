@@ -34,6 +34,14 @@ inline std::optional<bool> says_it_reflects(std::span<std::uint8_t> open) {
   return reflects;
 }
 
+inline std::uint16_t features_of(std::span<std::uint8_t> open) {
+  std::uint16_t features = 0;
+  for_each_capability(open, [&](std::uint8_t code, Bytes value) {
+    if (code == catalogs::capability_code) features |= catalogs::features_in(value);
+  });
+  return features;
+}
+
 inline bool offers_catalogs(std::span<std::uint8_t> open) {
   bool offers = false;
   for_each_capability(open, [&](std::uint8_t code, Bytes value) {

@@ -63,6 +63,10 @@ class AwaitedNames {
 struct Transcript {
   using SharedAttributes = std::shared_ptr<const Attributes>;
 
+  // A path's number, or this plus the serial of an ASK_ROUTE.
+  using Question = std::uint32_t;
+  static constexpr Question about_a_route = 100'000;
+
   struct Statement {
     std::size_t end = 0;  // in the stream
     std::vector<Prefix> prefixes;
@@ -70,7 +74,7 @@ struct Transcript {
     std::optional<Family> refresh;
     std::optional<bool> reflects;
     std::vector<catalogs::Record> replies;
-    std::vector<std::uint16_t> questions;  // by path
+    std::vector<Question> questions;
     bool replies_to_questions = false;
     bool only_forgets = false;  // catalogs that have long been unused, which may be at any time
   };
@@ -134,16 +138,17 @@ struct Transcript {
   PerFamily<unsigned> ends_of_rib;
   std::uint64_t last_end_of_rib = 0;  // where it ends in the stream
   bool offers_catalogs = false;
+  std::uint16_t features = 0;
   std::optional<bool> reflects;  // if its OPEN says, or a later notice
   bool is_true_about_reflecting = true;
   std::unique_ptr<CatalogBook> catalogs;  // from the first such message
   AwaitedNames awaited;
   std::map<std::uint16_t, Instant> wanted;  // the bodies that are owed, by when the WANT was read
   std::set<std::uint16_t> paths;            // that have ever been defined
-  std::map<std::uint16_t, Instant> unanswered;  // by when the first ASK was read
-  Instant spoke_at;                             // when the last ANSWER or WAIT was read
+  std::map<Question, Instant> unanswered;   // by when the first ASK was read
+  Instant spoke_at;                         // when the last ANSWER or WAIT was read
   Instant said_wait_at;
-  std::set<std::uint16_t> asked_about;  // by the other end, for a Liar to answer
+  std::set<Question> asked_about;  // by the other end, for a Liar to answer
 };
 
 }  // namespace kestrel::sim

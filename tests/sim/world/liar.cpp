@@ -35,8 +35,9 @@ void Liar::falsify(Conduct conduct, Stream& stream, std::size_t position) {
         std::ranges::copy(conduct == Conduct::lying ? random_blame() : catalogs::blame_record(0),
                           start);
         ++tally_.lies;
-      } else if (conduct != Conduct::lying && (kind == Kind::ask || kind == Kind::answer ||
-                                               (kind == Kind::wait && conduct == Conduct::mute))) {
+      } else if (conduct != Conduct::lying &&
+                 (kind == Kind::ask || kind == Kind::answer || kind == Kind::answer_route ||
+                  (kind == Kind::wait && conduct == Conduct::mute))) {
         // An ASK about an unbound number is as long, and is ignored.
         std::ranges::copy(catalogs::ask_record(0xffff), start);
         ++tally_.lies;
@@ -48,7 +49,7 @@ void Liar::falsify(Conduct conduct, Stream& stream, std::size_t position) {
 Buffer Liar::invent(Conduct conduct, Socket& socket) {
   Dice& dice = witness_.world.timing;
   Transcript& transcript = socket.out.transcript;
-  std::set<std::uint16_t> numbers = std::exchange(transcript.asked_about, {});
+  std::set<Transcript::Question> numbers = std::exchange(transcript.asked_about, {});
   if (!transcript.offers_catalogs || !socket.in().transcript.offers_catalogs) return {};
   catalogs::Body records;
   const Instant now = witness_.world.now();
@@ -60,8 +61,12 @@ Buffer Liar::invent(Conduct conduct, Socket& socket) {
     records = catalogs::joined(random_blame(), catalogs::ask_record(dice.below(8)));
     numbers.insert(dice.below(8));
   }
-  for (const std::uint16_t number : numbers)
-    catalogs::append(records, catalogs::answer_record(number));
+  for (const Transcript::Question number : numbers) {
+    catalogs::append(records,
+                     number < Transcript::about_a_route
+                         ? catalogs::answer_record(number)
+                         : catalogs::answer_route_record(number - Transcript::about_a_route));
+  }
   Buffer message;
   if (records.empty()) return message;
   ++tally_.lies;
