@@ -20,6 +20,8 @@ struct BfdTimes {
   Duration detection = Milliseconds{900};  // BFD goes down, by the operators' settings
   Duration expiry = detection;             // it really does, which is later during a rest
 
+  // It has slowed down from its usual times, and not from an operator's own.
+  [[nodiscard]] bool is_at_rest() const { return expiry > detection && alarm == Seconds{1}; }
   bool operator==(const BfdTimes&) const = default;
 };
 

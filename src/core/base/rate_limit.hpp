@@ -18,6 +18,7 @@ class RateLimit {
     paid_until_ = paid_until;
     return true;
   }
+  void carry(auto& archive) { archive("paid until", paid_until_); }
 
  private:
   Duration interval_;

@@ -113,6 +113,7 @@ void save(Router& router, Saver& state) {
   save_sent_routes(router, state);
   router.rib().housekeeper().carry(state);
   router.losses().carry(state);
+  router.flood().carry(state);
   state("changes?", router.change_count());
 }
 
@@ -132,6 +133,7 @@ std::vector<std::string> load(Router& router, Loader& state, Instant now,
   std::vector<std::string> differing = load_sent_routes(loading);
   router.rib().housekeeper().carry(state);
   router.losses().carry(state);
+  router.flood().carry(state);
   std::uint64_t changes = router.change_count();
   state("changes?", changes);
   router.rib().installer().feed().set_change_count(changes);

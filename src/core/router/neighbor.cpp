@@ -321,6 +321,7 @@ void Neighbor::report_link(SourceState before, Instant now) {
   if (before == SourceState::usable) {
     ++history_.suspicions;
     history_.last_suspect = now;
+    report_loss(now);
   }
   log(is_suspect() ? fmt::format("the link is suspect: {}; {}", suspect_reason(),
                                  link_state() == SourceState::suspect
@@ -457,6 +458,7 @@ void Neighbor::session_lost(Instant now) {
     quarantine_.impose();
   const bool was_cut = link_state() == SourceState::suspect ||
                        (is_suspect() && session_.established()->ending.is_ours);
+  if (ending.is_path_dead && !is_suspect()) report_loss(now);
   judge_ = {};
   life_ = {};
   reading_ = {};
@@ -515,6 +517,7 @@ std::expected<void, Notification> Neighbor::catalog_message_received(Bytes body,
                        now,
                        reading_,
                        session_.established()->sync,
+                       parts_.flood,
                        session_.established()->agreement.features()}
       .read(body);
 }

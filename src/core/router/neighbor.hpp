@@ -85,6 +85,7 @@ struct RouterParts {
   bool owes_synced = false;      // to some neighbor
   RollCall roll_call{host};
   RecentLosses losses;
+  LossFlood flood{};
   std::weak_ptr<const RoaTable> latest_awaited_roas;
   // After a graceful restart of ours: until when neighbors may have our routes from before.
   Instant remembered_until = Instant::min();
@@ -154,6 +155,8 @@ class Neighbor : private SessionListener {
   void set_bfd_silence(Instant since, Instant now);
   void set_bfd_state(const char* state) { bfd_state_ = state; }
   void set_bfd_times(BfdTimes times) { bfd_times_ = times; }
+  // Of some other link. The neighbor has not told us of it.
+  void follow_loss(Loss loss, Instant now);
 
   // For a handover: the session has taken a connection over.
   void take_over_session(Instant last_heard);
@@ -304,6 +307,7 @@ class Neighbor : private SessionListener {
   }
   void look_at_link(Connection& connection, Instant now);
   void report_link(SourceState before, Instant now);
+  void report_loss(Instant now);
   void log_malformed(const Update& update, Bytes body);
   void log_start_if_allowed(Instant now);
   void log_session(std::string text);

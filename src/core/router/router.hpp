@@ -102,6 +102,7 @@ class Router {
   [[nodiscard]] const Rib& rib() const { return parts_.rib; }
   [[nodiscard]] RecentLosses& losses() { return parts_.losses; }
   [[nodiscard]] const RecentLosses& losses() const { return parts_.losses; }
+  [[nodiscard]] LossFlood& flood() { return parts_.flood; }
   // In the order of the configuration. A reload may destroy any of them, and one from a range may
   // go whenever it is down.
   [[nodiscard]] const Roster::Neighbors& neighbors() const { return roster_.all(); }
@@ -125,6 +126,7 @@ class Router {
   [[nodiscard]] Neighbor* owner_of(ConnectionId id) const;
   void store_roas(std::shared_ptr<const RoaTable> roas);
   void run_timers(Instant now);
+  void spread_losses(Instant now);
   void recover(Instant now);
   Instant answer_syncs(Instant now);
   void note_round_trip(const Neighbor& neighbor);
