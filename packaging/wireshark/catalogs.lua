@@ -13,7 +13,7 @@ local MARKER = string.rep("\255", 16)
 local MOST_ENTRIES, BLOCK_SIZE, LONGEST_LABEL = 4096, 64, 32
 local TAIL_MARK, LONGEST_TAIL = 0xffffffff, 32
 local kinds = { "NAME", "WANT", "BODY", "HAVE", "REFUSE", "FORGET", "PATH", "ANNOUNCE", "WITHDRAW",
-                "BLAME", "ASK", "ANSWER", "WAIT", "SYNC", "SYNCED", "ASK_ROUTE", "ANSWER_ROUTE" }
+                "BLAME", "ASK", "ANSWER", "WAIT", "SYNC", "SYNCED", "ASK_ROUTE", "ANSWER_ROUTE", "LOSS" }
 local THESE, ALL_BUT, WORDS = 0, 1, 2
 local forms = { [THESE] = "these entries", [ALL_BUT] = "all entries but these", [WORDS] = "words" }
 local families = { "IPv4", "IPv6" }
@@ -37,6 +37,9 @@ local fields = {
   several = ProtoField.bool("kcat.several", "Links to several ASes were lost", 8, nil, 1),
   time = ProtoField.uint16("kcat.time", "Milliseconds for which that holds"),
   distance = ProtoField.uint16("kcat.distance", "Distance from the origin"),
+  identity = ProtoField.uint32("kcat.identity", "Identity", base.HEX),
+  reporter = ProtoField.uint32("kcat.reporter", "AS that lost the link"),
+  hops = ProtoField.uint8("kcat.hops", "Times that it may be passed on"),
 }
 kcat.fields = fields
 local malformed = ProtoExpert.new("kcat.malformed", "Malformed message about catalogs",
@@ -231,6 +234,12 @@ local function read_record(kind, body, pinfo, tree)
     return tree:add(fields.serial, body.take(2))
   end
   if kind == "ASK_ROUTE" then return read_example(body, tree) end
+  if kind == "LOSS" then
+    tree:add(fields.identity, body.take(4))
+    tree:add(fields.reporter, body.take(4))
+    tree:add(fields.asn, body.take(4))
+    return tree:add(fields.hops, body.take(1))
+  end
   if kind == "BLAME" then
     tree:add(fields.asn, body.take(4))
     tree:add(fields.several, body.take(1))

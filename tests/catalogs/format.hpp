@@ -45,13 +45,14 @@ enum class Kind : std::uint8_t {
   sync,
   synced,
   ask_route,
-  answer_route
+  answer_route,
+  loss
 };
 
 // The second capability has the same code, these bytes and then two bytes of features.
 inline constexpr std::array<std::uint8_t, 4> features_magic{'K', 'R', 'F', 'T'};
 inline constexpr std::uint16_t route_questions = 1;
-inline constexpr std::uint16_t all_features = 1;
+inline constexpr std::uint16_t losses = 2;
 
 inline std::uint16_t features_in(View value) {
   const bool is_ours = value.size() >= 6 && std::ranges::equal(value.first(4), features_magic);
@@ -59,7 +60,7 @@ inline std::uint16_t features_in(View value) {
 }
 
 inline bool is_allowed(Kind kind, std::uint16_t features) {
-  return kind <= Kind::synced || (features & route_questions) != 0;
+  return kind <= Kind::synced || (features & (kind == Kind::loss ? losses : route_questions)) != 0;
 }
 
 enum class Family : std::uint8_t { ipv4 = 1, ipv6 };

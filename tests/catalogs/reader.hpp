@@ -12,6 +12,13 @@
 
 namespace catalogs {
 
+struct Loss {
+  std::uint32_t id = 0;
+  std::uint32_t reporter = 0;
+  std::uint32_t lost = 0;
+  std::uint8_t hops = 0;
+};
+
 struct Record {
   Kind kind{};
   std::uint16_t number = 0;  // a catalog's
@@ -22,6 +29,7 @@ struct Record {
   Set set;
   Body prefix;                 // of an ASK_ROUTE
   std::uint16_t distance = 0;  // the same
+  Loss loss;
   // Bindings adds these to a record with a set.
   std::shared_ptr<const Catalog> catalog;
   std::vector<std::uint16_t> entries;
@@ -174,7 +182,7 @@ inline void read_example(Fields& fields, Record& record) {
 inline Record read_record(Fields& fields) {
   Record record{.kind = Kind{static_cast<std::uint8_t>(fields.number(1))}};
   const Kind kind = record.kind;
-  require(kind >= Kind::name && kind <= Kind::answer_route, "a record's kind is unknown");
+  require(kind >= Kind::name && kind <= Kind::loss, "a record's kind is unknown");
   if (kind <= Kind::forget || kind == Kind::announce || kind == Kind::withdraw)
     record.number = fields.number(2);
   if (kind == Kind::path || kind == Kind::announce || (kind >= Kind::ask && kind <= Kind::wait))
@@ -192,6 +200,12 @@ inline Record read_record(Fields& fields) {
     case Kind::synced:
     case Kind::answer_route:
       record.serial = fields.number(2);
+      break;
+    case Kind::loss:
+      record.loss.id = fields.number(4);
+      record.loss.reporter = fields.number(4);
+      record.loss.lost = fields.number(4);
+      record.loss.hops = fields.number(1);
       break;
     case Kind::ask_route:
       read_example(fields, record);

@@ -96,6 +96,11 @@ inline Body ask_route_record(std::uint16_t serial, std::uint16_t distance, View 
 inline Body answer_route_record(std::uint16_t serial) {
   return begin_record(Kind::answer_route, serial);
 }
+inline Body loss_record(std::uint32_t id, std::uint32_t reporter, std::uint32_t lost,
+                        std::uint8_t hops = 100) {
+  return joined(number(std::to_underlying(Kind::loss), 1), number(id, 4), number(reporter, 4),
+                number(lost, 4), number(hops, 1));
+}
 
 // An ANNOUNCE with that path, or a WITHDRAW. Without a set, of all entries.
 inline Body set_record(Kind kind, std::uint16_t bound, const Set& set = {},

@@ -60,6 +60,10 @@ class SimulatedExchange {
   void reset_link(RouterIndex one, RouterIndex other);
   // Only BFD's packets are lost, which is no excuse for anything.
   void filter_bfd(RouterIndex one, RouterIndex other, bool is_filtered);
+  // For good, as on a starved host.
+  void rest_bfd(RouterIndex one, RouterIndex other) {
+    network_.cable(one, other).bfd->rests = true;
+  }
   // Zero is a stuck reader; any other rate is no excuse for ending the session.
   void set_read_rate(RouterIndex reader, RouterIndex writer, std::size_t bytes_a_second);
   void kill(RouterIndex router) { crash(router, true); }

@@ -84,6 +84,9 @@ CatalogReader::Outcome CatalogReader::take(const Record& record) {
     case RecordKind::blame:
       exporter.holds().blames().accuse(record.blame, record.time, now);
       break;
+    case RecordKind::loss:
+      flood.hear(record.loss, source, now);
+      break;
     case RecordKind::ask:
       exporter.take_question(source, record.path);
       break;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/router/loss_flood.hpp"
 #include "core/router/rib.hpp"
 #include "core/session/sync.hpp"
 
@@ -29,6 +30,7 @@ struct CatalogReader {
   Instant now;
   Progress& progress;
   Sync& sync;
+  LossFlood& flood;
   Features features{};
 
  private:

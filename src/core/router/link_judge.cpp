@@ -13,6 +13,9 @@ constexpr Duration patience_when_alarmed = Milliseconds{160};
 constexpr Duration patience_without_bfd = Milliseconds{650};
 // A starved host stalls, and fills a path's queues, before a quiet session's TCP learns of it.
 constexpr Duration longest_stall_at_rest = Seconds{1};
+// With the loss of a related link as the second sign. BFD's alarm and the wait after it take as
+// long, so no shorter stall passes for a cut than on a link that does not rest.
+constexpr Duration patience_when_accused = Milliseconds{330};
 // A congested path loses packets too, and TCP then has only one try in a slow round trip.
 constexpr int waits_for_queueing = 8;
 constexpr Duration slowest_delayed_ack = Milliseconds{160};  // as it shows in TCP's estimate
@@ -78,6 +81,12 @@ void LinkJudge::note_keepalive(Instant now) {
   if (wants_keepalives()) due_ = now;
 }
 
+void LinkJudge::accuse(Instant now) {
+  accused_until_ = now + alarm_interval;
+  if (!is_alarmed_) alarm_at_ = now;
+  due_ = now;
+}
+
 bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances, Instant now) {
   const bool has_delivered = std::exchange(delivered_, health.delivered) != health.delivered;
   if (has_delivered || !health.is_awaiting_ack) answered(health, now);
@@ -88,7 +97,7 @@ bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances
     alarm_at_ = never;
     unanswered_alarm_ = now;
     if (!is_given_up && !std::exchange(is_alarmed_, true)) ack_wait_.reset();
-    if (!outage_) outage_ = Outage{.began = now};
+    if (!outage_) outage_ = Outage{.began = now, .is_ahead_of_bfd = heartbeat_ == Heartbeat::heard};
   }
   const bool is_follow_up = ack_wait_.has_value();
   if (has_tcp_shown_a_cut(health)) {
@@ -177,7 +186,8 @@ void LinkJudge::weigh_outage(const ConnectionHealth& health, Circumstances circu
     if (!is_quiet) outage_.reset();
     return;
   }
-  const Duration silence = std::min(health.silence, circumstances.bfd.alarm + length);
+  const Duration before_alarm = outage_->is_ahead_of_bfd ? Duration{} : circumstances.bfd.alarm;
+  const Duration silence = std::min(health.silence, before_alarm + length);
   outage_->long_enough_at = now - silence + silence_of_a_cut(health, circumstances);
   // A Kestrel runs on Linux, which answers a few probes promptly.
   const bool may_be_delayed =
@@ -193,9 +203,11 @@ const char* LinkJudge::reason() const {
 }
 
 Duration LinkJudge::patience(const ConnectionHealth& health) const {
-  const Duration base = is_alarmed_ ? patience_when_alarmed : patience_without_bfd;
+  Duration base = is_alarmed_ ? patience_when_alarmed : patience_without_bfd;
+  if (heartbeat_ == Heartbeat::missed_at_rest) base += longest_stall_at_rest;
+  const bool is_accused = ack_wait_ && ack_wait_->began < accused_until_;
+  if (is_alarmed_ && (is_accused || heartbeat_ == Heartbeat::heard)) base = patience_when_accused;
   Duration patience = base + 3 * health.round_trip;
-  if (heartbeat_ == Heartbeat::missed_at_rest) patience += longest_stall_at_rest;
   const Duration allowance = allowance_for_congestion(health);
   // A SYN that waited for ARP leaves an estimate of seconds, which a quiet session is slow to lose.
   const Duration estimate = allowance > Duration{} && health.delivered > packets_to_forget_handshake
@@ -275,6 +287,8 @@ void LinkJudge::suspect(Instant now) {
                                    now + time_to_forgive_one * (probations.size() + 1));
   reason_ = is_alarmed_ ? "BFD missed a packet, and TCP gets no acknowledgement"
                         : "TCP gets no acknowledgement";
+  if (heartbeat_ == Heartbeat::heard)
+    reason_ = "a related link was lost, and TCP gets no acknowledgement";
   prove_outage(now);
   usable_at_ = never;
   ack_wait_.reset();

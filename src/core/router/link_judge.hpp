@@ -29,7 +29,8 @@ struct Circumstances {
 // There is one kind of proof: the neighbor's TCP leaves our bytes unacknowledged. Its kernel
 // answers even while its daemon is paused, and no filter stops that without stopping the session.
 // BFD says when to probe. While it is heard nothing is probed, since even a kernel may not answer
-// for as long as a starved daemon holds the socket's lock.
+// for as long as a starved daemon holds the socket's lock. Only where BFD rests does the loss of a
+// related link stand in for its alarm.
 //
 // A suspect link is only avoided, which is nearly free. It takes more to call it *cut*, since that
 // withdraws the prefixes that have no other way.
@@ -38,6 +39,8 @@ class LinkJudge {
   void set_heartbeat(Heartbeat heartbeat, Instant now);
   // A keepalive serves as a probe too.
   void note_keepalive(Instant now);
+  // A link has been lost that may have failed along with this one.
+  void accuse(Instant now);
   [[nodiscard]] bool wants_look(Instant now) const { return now >= due_; }
   // Returns whether to send a probe: any byte that the neighbor's TCP has to acknowledge.
   [[nodiscard]] bool look(const ConnectionHealth& health, Circumstances circumstances, Instant now);
@@ -98,7 +101,8 @@ class LinkJudge {
   struct Outage {
     Instant began;
     Culprit culprit = Culprit::unknown;
-    bool is_proven = false;  // TCP has had its time to answer
+    bool is_ahead_of_bfd = false;  // an accusation began it
+    bool is_proven = false;        // TCP has had its time to answer
     bool is_cut = false;
     Instant long_enough_at = never;  // for a cut, if the silence lasts
 
@@ -132,6 +136,7 @@ class LinkJudge {
   bool has_bfd_failed_ = false;  // as opposed to being turned off
   Instant alarm_at_ = never;
   Instant false_alarm_until_;
+  Instant accused_until_ = Instant::min();  // it shortens the waits that begin before then
   std::optional<AckWait> ack_wait_;
   std::optional<Outage> outage_;
   std::array<std::optional<Instant>, 2> earlier_outages_;  // the latest first

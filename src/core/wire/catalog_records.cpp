@@ -16,7 +16,8 @@ constexpr std::size_t word_size = sizeof(std::uint64_t);
 
 bool has_number(RecordKind kind) { return kind <= forget || kind == announce || kind == withdraw; }
 bool has_serial(RecordKind kind) {
-  return kind == name || kind == want || kind == have || kind == refuse || kind >= RecordKind::sync;
+  return kind == name || kind == want || kind == have || kind == refuse ||
+         (kind >= RecordKind::sync && kind <= answer_route);
 }
 bool has_bytes(RecordKind kind) { return kind == body || kind == path; }
 bool has_set(RecordKind kind) { return kind == announce || kind == withdraw; }
@@ -26,6 +27,7 @@ bool has_path(RecordKind kind) {
 
 bool is_known(RecordKind kind, Features features) {
   if (kind == ask_route || kind == answer_route) return features.has(Feature::route_questions);
+  if (kind == loss) return features.has(Feature::losses);
   return kind >= name && kind <= synced;
 }
 
@@ -98,6 +100,7 @@ std::expected<void, Notification> read_record(Reader& reader, Record& record, Fe
   if (kind == blame) fault = read_blame(reader, record.blame);
   if (kind == blame) record.time = Milliseconds{reader.u16()};
   if (kind == ask_route) fault = read_example(reader, record.example);
+  if (kind == loss) record.loss = {reader.u32(), Asn{reader.u32()}, Asn{reader.u32()}, reader.u8()};
   if (kind == path && record.bytes.size() > largest_specimen) fault = "a specimen is too long";
   if (!reader.ok()) fault = "a record is cut short";
   if (fault != nullptr) return malformed_catalogs(fault);
@@ -144,6 +147,11 @@ void encode(const Record& record, Buffer& out) {
     out.u16(record.example.distance);
     out.u8(static_cast<std::uint8_t>(afi_of(record.example.prefix.family())));
     encode(record.example.prefix, out);
+  } else if (record.kind == loss) {
+    out.u32(record.loss.id);
+    out.u32(std::to_underlying(record.loss.reporter));
+    out.u32(std::to_underlying(record.loss.lost));
+    out.u8(record.loss.hops);
   }
 }
 

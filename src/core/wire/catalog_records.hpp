@@ -28,7 +28,8 @@ enum class RecordKind : std::uint8_t {
   sync,
   synced,
   ask_route,
-  answer_route
+  answer_route,
+  loss
 };
 
 inline constexpr std::uint8_t catalogs_version = 3;
@@ -42,6 +43,14 @@ struct Blame {
   bool several = false;  // so were links to others, lately
 
   bool operator==(const Blame&) const = default;
+};
+
+// A link that has fallen silent, as it is told to the whole mesh.
+struct Loss {
+  std::uint32_t id = 0;
+  Asn reporter{};
+  Asn lost{};             // at the link's far end
+  std::uint8_t hops = 0;  // how often it may still be passed on
 };
 
 // Names a route that has no path number, by one of its prefixes.
@@ -73,6 +82,7 @@ struct Record {
   Milliseconds time{};  // for which a blame lasts
   std::uint16_t path = 0;
   RouteExample example{};
+  Loss loss{};
 };
 
 std::unexpected<Notification> malformed_catalogs(std::string_view why);

@@ -124,6 +124,9 @@ class Sender {
       findings_.count(Tally::questions);
     if (record.kind == catalogs::Kind::answer || record.kind == catalogs::Kind::answer_route)
       findings_.count(Tally::answers);
+    // The relay reads nothing while the link is cut or stalled, so only a repeat can be judged.
+    if (record.kind == catalogs::Kind::loss)
+      catalogs::require(losses_.insert(record.loss.id).second, "a LOSS is sent twice");
     if (is_name) {
       namings_[record.number] = {record.serial, now};
       check_privacy(record.name, now);
@@ -163,6 +166,7 @@ class Sender {
   std::map<std::pair<std::uint16_t, std::uint16_t>, std::deque<Reply>>
       replies_;  // by number and serial
   std::vector<bool> below_;
+  std::set<std::uint32_t> losses_;  // their identities
 };
 
 // A caller leaves the capability out after six hang-ups (docs/standards.md).

@@ -16,7 +16,7 @@ Tally& Tally::operator+=(const Tally& other) {
         &Tally::sessions_lost, &Tally::held, &Tally::announced_by_name, &Tally::bodies,
         &Tally::refusals, &Tally::forgotten, &Tally::last_resorts, &Tally::suspicions,
         &Tally::blackholes, &Tally::shared, &Tally::leases_ended, &Tally::second_choices,
-        &Tally::questions, &Tally::lies}) {
+        &Tally::questions, &Tally::losses, &Tally::lies}) {
     this->*counter += other.*counter;
   }
   return *this;

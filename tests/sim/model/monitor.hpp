@@ -25,7 +25,8 @@ struct Tally {
   std::uint64_t leases_ended = 0;
   std::uint64_t second_choices = 0;  // sent to a route server's client in place of the best
   std::uint64_t questions = 0;
-  std::uint64_t lies = 0;  // records lost, changed or invented
+  std::uint64_t losses = 0;  // LOSS records
+  std::uint64_t lies = 0;    // records lost, changed or invented
 
   Tally& operator+=(const Tally& other);
 };
@@ -120,6 +121,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   void check_bodies() const;
   void note_question_or_reply(const LiveSession& session, const catalogs::Record& record,
                               Transcript::Statement& statement);
+  void note_loss(const LiveSession& session, const catalogs::Loss& loss);
   void hear_questions(Socket& socket, const Transcript::Statement& statement) const;
   void check_answers() const;
   void note_installation(const Prefix& prefix);

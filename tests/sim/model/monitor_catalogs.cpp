@@ -56,6 +56,7 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
       ++tally_.forgotten;
     }
     if (record.kind == body || record.kind == forget) transcript.wanted.erase(record.number);
+    if (record.kind == loss) note_loss(session, record.loss);
     if (record.kind == body) ++tally_.bodies;
     if (record.kind == refuse) ++tally_.refusals;
     note_question_or_reply(session, record, statement);
@@ -72,6 +73,13 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
 } catch (const catalogs::Breach& breach) {
   fail(fmt::format("broke a rule of catalogs towards r{}: {}", session.plan->who.index,
                    breach.what()));
+}
+
+void Monitor::note_loss(const LiveSession& session, const catalogs::Loss& loss) {
+  ++tally_.losses;
+  session.socket->out.transcript.losses.send(
+      loss, std::chrono::floor<Milliseconds>(witness_.world.now().time_since_epoch()),
+      std::chrono::ceil<Milliseconds>(worst_lag_) + Milliseconds{1});
 }
 
 void Monitor::note_name(const LiveSession& session, const catalogs::Record& record) {

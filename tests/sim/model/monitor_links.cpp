@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration detection_with_bfd = Seconds{1};
 constexpr Duration detection_without = Seconds{2};
+constexpr Duration detection_at_rest = Milliseconds{3400};
 constexpr Duration memory_of_flapping = Seconds{60};
 constexpr Duration longest_probation = Seconds{16};
 constexpr Duration time_to_resend = Milliseconds{400};
@@ -16,6 +17,8 @@ constexpr Duration time_to_resend = Milliseconds{400};
 Duration slack(const Socket& socket, Duration lag) {
   return 10 * socket.cable->traits.delay + 8 * lag;
 }
+
+Duration detection_by(const Bfd& bfd) { return bfd.rests ? detection_at_rest : detection_with_bfd; }
 
 // Nothing can then be sent that would need an answer.
 bool is_window_closed(const Socket& socket) {
@@ -48,10 +51,10 @@ void Monitor::link_regraded(const Neighbor& neighbor) {
   if (neighbor.judge().is_cut()) check_grounds_for_cut(session);
 }
 
-// Only BFD's loss may cost a prefix its only way.
+// Only BFD's loss may cost a prefix its only way, or where it rests that of another link.
 void Monitor::check_grounds_for_cut(const LiveSession& session) const {
   const Bfd& bfd = *session.socket->cable->bfd;
-  if (bfd.heartbeat == Heartbeat::heard || bfd.heard_from == never ||
+  if ((bfd.heartbeat == Heartbeat::heard && !bfd.rests) || bfd.heard_from == never ||
       session.plan->relationship == Relationship::route_server) {
     fail(fmt::format("takes its link to r{} for cut without grounds", session.plan->who.index));
   }
@@ -79,7 +82,7 @@ void Monitor::check_suspect_link(const LiveSession& session, Instant since, Dura
   const bool is_cut = session.neighbor->judge().is_cut();
   if (const Instant broken_since = socket.broken_since(); broken_since != never) {
     if (!is_cut && must_be_cut(session) && !is_window_closed(socket) &&
-        now - std::max(broken_since, since) > detection_with_bfd) {
+        now - std::max(broken_since, since) > detection_by(*socket.cable->bfd)) {
       fail(fmt::format("keeps the routes of its cut link to r{}", index));
     }
   } else if (!socket.peer->is_gone()) {
@@ -105,7 +108,7 @@ void Monitor::check_links(Instant running_since, Duration worst_lag) const {
     } else if (broken_since != never && !is_window_closed(socket)) {
       const bool had_bfd = broken_since >= since && cable.bfd->was_heard_at(broken_since);
       if (now - std::max(broken_since, since) >
-          (had_bfd ? detection_with_bfd : detection_without) + late) {
+          (had_bfd ? detection_by(*cable.bfd) : detection_without) + late) {
         fail(fmt::format("still uses its broken link to r{}", index));
       }
     }

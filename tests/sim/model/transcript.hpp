@@ -9,6 +9,7 @@
 #include <set>
 #include <vector>
 
+#include "catalogs/losses.hpp"
 #include "core/base/time.hpp"
 #include "sim/model/catalog_book.hpp"
 
@@ -148,6 +149,7 @@ struct Transcript {
   std::map<Question, Instant> unanswered;   // by when the first ASK was read
   Instant spoke_at;                         // when the last ANSWER or WAIT was read
   Instant said_wait_at;
+  catalogs::LossRate losses;
   std::set<Question> asked_about;  // by the other end, for a Liar to answer
 };
 

@@ -23,9 +23,13 @@ inline void set_bfd_passing(World& world, Cable& cable, bool passes,
   ++bfd.epoch;
   bfd.heard_until = std::min(bfd.heard_until, world.now());
   const bool is_down = bfd.heartbeat == Heartbeat::absent;
-  const Duration next = cable.traits.delay + world.timing.up_to(is_down ? Seconds{1} : interval);
+  const Duration next =
+      cable.traits.delay + world.timing.up_to(is_down || bfd.rests ? Seconds{1} : interval);
   if (passes) {
     later(next, Heartbeat::heard);
+  } else if (!is_down && bfd.rests) {  // it looks only when it wakes to send
+    later(next + Seconds{1}, Heartbeat::missed_at_rest);
+    later(next + Seconds{2}, Heartbeat::absent);
   } else if (!is_down) {
     later(next, Heartbeat::missed);
     later(next + 2 * interval, Heartbeat::absent);

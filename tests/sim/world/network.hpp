@@ -28,6 +28,7 @@ struct CableTraits {
 struct Bfd {
   bool is_filtered = false;
   bool passes = false;
+  bool rests = false;  // at one packet a second
   unsigned epoch = 0;  // counts the changes to that
   Heartbeat heartbeat = Heartbeat::absent;
   Instant heard_from = never;  // its latest spell of being heard with packets passing

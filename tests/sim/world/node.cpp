@@ -196,6 +196,10 @@ void Node::report_heartbeats() {
     const Connection* connection = neighbor->session().established();
     if (connection == nullptr) continue;
     const Bfd& bfd = *own_socket(connection->id).cable->bfd;
+    if (bfd.rests) {
+      neighbor->set_bfd_state(bfd.heartbeat == Heartbeat::absent ? "down" : "up");
+      neighbor->set_bfd_times({.alarm = Seconds{1}, .expiry = Seconds{3}});
+    }
     // The daemon's BFD reports each failure, even of a spell that the router was too late to see.
     if (bfd.heartbeat == Heartbeat::absent && bfd.heard_from != never &&
         bfd.heard_from > heartbeats_reported_at_)

@@ -1,0 +1,34 @@
+#include "core/router/loss_flood.hpp"
+
+namespace kestrel {
+
+void LossFlood::report(RouterId own_id, Asn own, Asn lost, Instant now) {
+  // It ends a loss that has outlived everyone's memory of it. Few meshes are half as wide.
+  constexpr std::uint8_t most_hops = 128;
+  const std::uint64_t time = now.time_since_epoch() / std::chrono::microseconds{1};
+  const auto id = static_cast<std::uint32_t>(std::to_underlying(own_id) * 0x9e3779b1U + time +
+                                             std::to_underlying(lost));
+  if (const Loss loss{id, own, lost, most_hops}; choose(loss, now)) waves_.push_back({loss, {}});
+}
+
+void LossFlood::hear(Loss loss, Slot from, Instant now) {
+  if (choose(loss, now)) waves_.push_back({loss, {}});
+  for (Wave& wave : waves_) {
+    if (wave.loss.lost == loss.lost && std::ranges::count(wave.heard_from, from) == 0)
+      wave.heard_from.push_back(from);
+  }
+}
+
+// All the neighbors of a dead network report it at about the same time.
+bool LossFlood::choose(const Loss& loss, Instant now) {
+  const auto is_the_same = [&](const Passed& one) {
+    return one.id == loss.id || (one.lost == loss.lost && now < one.at + interval);
+  };
+  if (std::ranges::any_of(passed_, is_the_same) || !limit_.allow(now)) return false;
+  constexpr std::size_t most_remembered = 64;  // at that rate, a minute's
+  if (passed_.size() >= most_remembered) passed_.erase(passed_.begin());
+  passed_.push_back({loss.id, loss.lost, now});
+  return true;
+}
+
+}  // namespace kestrel

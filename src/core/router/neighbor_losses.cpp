@@ -1,0 +1,35 @@
+// The part of Neighbor that deals with the losses of other links (loss_flood.hpp).
+
+#include "core/router/neighbor.hpp"
+
+namespace kestrel {
+
+void Neighbor::report_loss(Instant now) {
+  const Config& router = *parts_.settings.config;
+  parts_.flood.report(router.id, router.asn, asn(), now);
+}
+
+// A resting BFD takes seconds to miss a packet, and TCP's silence can be counted meanwhile. A link
+// that may well have failed with the lost one does not wait for BFD at all.
+void Neighbor::follow_loss(Loss loss, Instant now) {
+  Connection* connection = session_.established();
+  if (connection == nullptr || is_suspect()) return;
+  const bool tells = connection->agreement.features().has(Feature::losses) && loss.hops > 0 &&
+                     connection->has_room();
+  if (tells) {
+    --loss.hops;
+    parts_.rib.exporter().tell(slot_, {.kind = RecordKind::loss, .loss = loss});
+  }
+  if (!is_bfd_up() || !bfd_times_.is_at_rest() || connection->agreement.hold_time == Seconds{0})
+    return;
+  const bool is_external = config_.session.relationship != Relationship::internal;
+  if (loss.lost == asn() || (is_external && loss.reporter == parts_.settings.config->asn)) {
+    judge_.accuse(now);
+    timers_changed();
+  } else if (!tells) {  // or else the record is the probe
+    connection->probe();
+    timers_changed();
+  }
+}
+
+}  // namespace kestrel
