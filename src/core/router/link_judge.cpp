@@ -45,14 +45,15 @@ constexpr Duration shortest_distant_round_trip = Milliseconds{1};
 // Bytes that came after the alarm speak for a queue, whose losses take longer to mend.
 constexpr Duration quiet_after_bytes = Milliseconds{1500};
 constexpr Duration longest_ack_delay = Milliseconds{500};  // RFC 1122 §4.2.3.2
-// A third outage in this time is flapping. So a site pays for two returns a minute at most.
+// A third outage in this time is flapping. So a site with no other way pays for two returns a
+// minute at most.
 constexpr Duration memory_of_an_outage = Seconds{60};
 // It was right to withdraw in a longer outage, so neither it nor those before it count as flapping.
 constexpr Duration longest_blip = Milliseconds{4500};
 
 // How long neither BFD nor TCP must be heard before routes without a backup are withdrawn. Another
 // make runs BFD only at its operator's word, so its times are that operator's own.
-Duration silence_of_a_cut(const ConnectionHealth& health, Circumstances circumstances) {
+Duration silence_of_a_cut(const ConnectionHealth& health, const Circumstances& circumstances) {
   if (circumstances.is_another_make)
     return std::max(usual_bfd_detection_time, circumstances.bfd.detection);
   return health.round_trip < shortest_distant_round_trip ? Duration{} : usual_bfd_detection_time;
@@ -87,7 +88,14 @@ void LinkJudge::accuse(Instant now) {
   due_ = now;
 }
 
-bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances, Instant now) {
+void LinkJudge::note_other_way(Instant now) {
+  if (!outage_) return;  // or else the word may have waited on a second link that was cut too
+  other_way_until_ = now + memory_of_an_outage;
+  due_ = now;
+}
+
+bool LinkJudge::look(const ConnectionHealth& health, const Circumstances& circumstances,
+                     Instant now) {
   const bool has_delivered = std::exchange(delivered_, health.delivered) != health.delivered;
   if (has_delivered || !health.is_awaiting_ack) answered(health, now);
   note_estimate(health);
@@ -118,6 +126,8 @@ bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances
   const bool may_be_stale =
       is_on_probation() && circumstances.has_routes && !has_caught_up(health, now);
   if (now >= usable_at_ && !is_in_doubt && !may_be_stale) {
+    // A hidden backup is withdrawn again once the link is in use, so this is the last chance.
+    if (was_withdrawn_) look_for_other_way(circumstances, now);
     reason_ = nullptr;
     usable_at_ = never;
   }
@@ -169,15 +179,27 @@ void LinkJudge::follow_later_outage(const ConnectionHealth& health, Instant now)
 
 void LinkJudge::prove_outage(Instant now) {
   if (!outage_ || std::exchange(outage_->is_proven, true)) return;
+  const auto is_recent = [now](std::optional<Instant> outage) {
+    return outage && now - *outage < memory_of_an_outage;
+  };
+  was_withdrawn_ &= is_recent(earlier_outages_.front());
   const auto third_latest =
       std::exchange(earlier_outages_.back(), std::exchange(earlier_outages_.front(), now));
-  if (third_latest && now - *third_latest < memory_of_an_outage)
-    outage_->culprit = Culprit::elsewhere;
+  outage_->is_third = is_recent(third_latest);
 }
 
-void LinkJudge::weigh_outage(const ConnectionHealth& health, Circumstances circumstances,
+void LinkJudge::look_for_other_way(const Circumstances& circumstances, Instant now) {
+  if (circumstances.has_other_way()) other_way_until_ = now + memory_of_an_outage;
+}
+
+void LinkJudge::weigh_outage(const ConnectionHealth& health, const Circumstances& circumstances,
                              Instant now) {
   if (outage_->culprit == Culprit::unknown) outage_->culprit = circumstances.culprit;
+  if (std::exchange(outage_->is_third, false)) {
+    look_for_other_way(circumstances, now);
+    outage_->is_spared = was_withdrawn_ || !circumstances.may_hide_backups;
+  }
+  outage_->is_spared &= now >= other_way_until_;
   const Duration length = now - outage_->began;
   if (length > longest_blip && outage_->is_cut) earlier_outages_ = {};
   const bool has_bytes_arrived = health.silence < length;
@@ -193,7 +215,8 @@ void LinkJudge::weigh_outage(const ConnectionHealth& health, Circumstances circu
   const bool may_be_delayed =
       circumstances.is_another_make && length < longest_ack_delay + 3 * health.round_trip;
   outage_->is_cut = outage_->is_proven && outage_->culprit == Culprit::link && is_quiet &&
-                    now >= outage_->long_enough_at && !may_be_delayed;
+                    now >= outage_->long_enough_at && !may_be_delayed && !outage_->is_spared;
+  was_withdrawn_ |= outage_->is_cut;
 }
 
 const char* LinkJudge::reason() const {

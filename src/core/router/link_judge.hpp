@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 
 #include "core/base/heartbeat.hpp"
@@ -22,6 +23,9 @@ struct Circumstances {
   bool is_another_make = false;
   BfdTimes bfd{};
   bool has_routes = false;  // which it may have withdrawn during a cut
+  // Others prefer its routes to their own backups, and show us those only after a withdrawal.
+  bool may_hide_backups = false;
+  std::function<bool()> has_other_way = [] { return false; };  // it reads the table
 };
 
 // Decides whether the link under an established session is usable or suspect (docs/links.md).
@@ -33,7 +37,8 @@ struct Circumstances {
 // related link stand in for its alarm.
 //
 // A suspect link is only avoided, which is nearly free. It takes more to call it *cut*, since that
-// withdraws the prefixes that have no other way.
+// withdraws the prefixes that have no other way. Earlier outages never delay that where it could
+// move traffic. They only spare a flapping link that is known to be the only way.
 class LinkJudge {
  public:
   void set_heartbeat(Heartbeat heartbeat, Instant now);
@@ -41,9 +46,12 @@ class LinkJudge {
   void note_keepalive(Instant now);
   // A link has been lost that may have failed along with this one.
   void accuse(Instant now);
+  // The neighbor's network has been heard from by way of others.
+  void note_other_way(Instant now);
   [[nodiscard]] bool wants_look(Instant now) const { return now >= due_; }
   // Returns whether to send a probe: any byte that the neighbor's TCP has to acknowledge.
-  [[nodiscard]] bool look(const ConnectionHealth& health, Circumstances circumstances, Instant now);
+  [[nodiscard]] bool look(const ConnectionHealth& health, const Circumstances& circumstances,
+                          Instant now);
 
   // When look() is due.
   [[nodiscard]] Instant deadline() const { return due_; }
@@ -74,6 +82,8 @@ class LinkJudge {
     archive("outage", outage_);
     archive("last outage", earlier_outages_.front());
     archive("outage before last", earlier_outages_.back());
+    archive("withdrawn?", was_withdrawn_);
+    archive("other way until?", other_way_until_);
     archive("delivered", delivered_);
     archive("due", due_);
     archive("forgiven at", forgiven_at_);
@@ -103,6 +113,8 @@ class LinkJudge {
     Culprit culprit = Culprit::unknown;
     bool is_ahead_of_bfd = false;  // an accusation began it
     bool is_proven = false;        // TCP has had its time to answer
+    bool is_third = false;         // in a minute, and we have yet to ask whether it is to be spared
+    bool is_spared = false;        // it flaps, and withdrawing would gain nothing
     bool is_cut = false;
     Instant long_enough_at = never;  // for a cut, if the silence lasts
 
@@ -113,7 +125,9 @@ class LinkJudge {
   };
 
   [[nodiscard]] bool is_about_to_be_quiet(const ConnectionHealth& health, Instant now) const;
-  void weigh_outage(const ConnectionHealth& health, Circumstances circumstances, Instant now);
+  void weigh_outage(const ConnectionHealth& health, const Circumstances& circumstances,
+                    Instant now);
+  void look_for_other_way(const Circumstances& circumstances, Instant now);
   void follow_later_outage(const ConnectionHealth& health, Instant now);
   [[nodiscard]] bool has_tcp_shown_a_cut(const ConnectionHealth& health) const;
   void go_on_waiting(const ConnectionHealth& health, Instant now);
@@ -140,6 +154,8 @@ class LinkJudge {
   std::optional<AckWait> ack_wait_;
   std::optional<Outage> outage_;
   std::array<std::optional<Instant>, 2> earlier_outages_;  // the latest first
+  bool was_withdrawn_ = false;  // in one of those, or of the outages that ran up to them
+  Instant other_way_until_;     // for so long its routes count as having one
   std::uint32_t delivered_ = 0;
   Instant due_ = never;
   Duration last_estimate_ = Duration::max();  // of TCP's slow round trip

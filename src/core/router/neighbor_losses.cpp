@@ -13,7 +13,14 @@ void Neighbor::report_loss(Instant now) {
 // that may well have failed with the lost one does not wait for BFD at all.
 void Neighbor::follow_loss(Loss loss, Instant now) {
   Connection* connection = session_.established();
-  if (connection == nullptr || is_suspect()) return;
+  if (connection == nullptr) return;
+  const Asn own = parts_.settings.config->asn;
+  if (loss.reporter == asn() && loss.lost == own && asn() != own &&
+      config_.session.relationship != Relationship::provider) {
+    judge_.note_other_way(now);
+    timers_changed();
+  }
+  if (is_suspect()) return;
   const bool tells = connection->agreement.features().has(Feature::losses) && loss.hops > 0 &&
                      connection->has_room();
   if (tells) {
@@ -23,7 +30,7 @@ void Neighbor::follow_loss(Loss loss, Instant now) {
   if (!is_bfd_up() || !bfd_times_.is_at_rest() || connection->agreement.hold_time == Seconds{0})
     return;
   const bool is_external = config_.session.relationship != Relationship::internal;
-  if (loss.lost == asn() || (is_external && loss.reporter == parts_.settings.config->asn)) {
+  if (loss.lost == asn() || (is_external && loss.reporter == own)) {
     judge_.accuse(now);
     timers_changed();
   } else if (!tells) {  // or else the record is the probe

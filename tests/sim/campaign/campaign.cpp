@@ -18,6 +18,9 @@ class Campaign {
       features_.emplace(net_, layout_, origins_, std::bind_front(&Campaign::undo_later, this));
     }
     if (settings_.has_liars) choose_liars();
+    for (const auto& [one, other] : layout_.links) {
+      if (settings_.has_rests && dice_.one_in(2)) net_.rest_bfd(one, other);
+    }
     if (settings_.has_upgrades) upgrade_soon();
     if (settings_.weather == Weather::ordinary) strike_in_turn();
     if (settings_.weather == Weather::stormy) strike_in_storms();

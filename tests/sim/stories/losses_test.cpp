@@ -6,6 +6,7 @@ namespace kestrel::sim::losses_test {
 namespace {
 
 using namespace std::chrono_literals;
+using multihomed::prefix;
 
 // A carrier of two routers has a link to each of three members, which meet at a hub. BFD rests on
 // all but the first of those links.

@@ -135,6 +135,15 @@ TEST_F(RouteQuestions, ALargeTableIsAskedAboutOnlyInPart) {
   EXPECT_EQ(third.told.routes().size(), 3000);
 }
 
+TEST_F(RouteQuestions, OneWithAFaultyPrefixEndsOnlyItsSession) {
+  stage.send(first.line, catalog_message_type, ask_route_record(0, 0, Body{33, 1, 2, 3, 4, 5}));
+  stage.send(second.line, catalog_message_type,
+             ask_route_record(0, 0, Body{0}, catalogs::Family{3}));
+  EXPECT_THAT(first.neighbor().session().last_error(), testing::HasSubstr("prefix is too long"));
+  EXPECT_THAT(second.neighbor().session().last_error(), testing::HasSubstr("family is unknown"));
+  EXPECT_TRUE(third.neighbor().is_established());
+}
+
 TEST(RouteQuestionsWithoutTheFeature, AreNotSentAndEndOnlyTheSessionOfTheirSender) {
   CatalogStage net;
   net.first.say(update_body(via(1, elsewhere), {numbered(0)}), MessageType::update);
