@@ -148,7 +148,7 @@ def test_a_set_shows_the_prefixes_that_it_meant_at_the_time(network: Network) ->
 
 
 @pytest.mark.parametrize("records, complaint", [
-    (b"\x10", "the kind is unknown"),
+    (b"\xff", "the kind is unknown"),
     (record(WITHDRAW, 7, b"\xc0\0"), "the set's form is unknown"),
     (catalogs.body(7, TWO[:-1]), "a field overruns its container")])
 def test_a_malformed_message_is_marked(network: Network, records: bytes, complaint: str) -> None:
