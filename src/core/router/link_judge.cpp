@@ -83,7 +83,7 @@ void LinkJudge::note_keepalive(Instant now) {
 }
 
 void LinkJudge::accuse(Instant now) {
-  accused_until_ = now + alarm_interval;
+  has_new_accusation_ = true;
   if (!is_alarmed_) alarm_at_ = now;
   due_ = now;
 }
@@ -119,20 +119,22 @@ bool LinkJudge::look(const ConnectionHealth& health, const Circumstances& circum
                         .is_queued = health.is_send_limited,
                         .follows_false_alarm = now < false_alarm_until_};
   }
+  weigh_accusation(health);
   if (is_given_up) follow_later_outage(health, now);
   if (outage_) weigh_outage(health, circumstances, now);
   is_cut_ = outage_ && outage_->is_cut;
   const bool is_in_doubt = is_alarmed_ || (is_follow_up && ack_wait_);
   const bool may_be_stale =
       is_on_probation() && circumstances.has_routes && !has_caught_up(health, now);
-  if (now >= usable_at_ && !is_in_doubt && !may_be_stale) {
-    // A hidden backup is withdrawn again once the link is in use, so this is the last chance.
-    if (was_withdrawn_) look_for_other_way(circumstances, now);
-    reason_ = nullptr;
-    usable_at_ = never;
-  }
+  if (now >= usable_at_ && !is_in_doubt && !may_be_stale) end_suspicion(circumstances, now);
   schedule(health, now);
   return is_in_doubt;
+}
+
+// A link that failed along with the lost one fell silent well before that was noticed.
+void LinkJudge::weigh_accusation(const ConnectionHealth& health) {
+  if (std::exchange(has_new_accusation_, false) && is_alarmed_ && ack_wait_)
+    ack_wait_->is_accused |= health.silence >= patience_when_alarmed;
 }
 
 // By its own tries. Behind a closed window no probe of ours could add to those.
@@ -227,9 +229,10 @@ const char* LinkJudge::reason() const {
 
 Duration LinkJudge::patience(const ConnectionHealth& health) const {
   Duration base = is_alarmed_ ? patience_when_alarmed : patience_without_bfd;
-  if (heartbeat_ == Heartbeat::missed_at_rest) base += longest_stall_at_rest;
-  const bool is_accused = ack_wait_ && ack_wait_->began < accused_until_;
-  if (is_alarmed_ && (is_accused || heartbeat_ == Heartbeat::heard)) base = patience_when_accused;
+  // While BFD is heard, only an accusation raises an alarm, and only at rest.
+  if (heartbeat_ == Heartbeat::missed_at_rest || (is_alarmed_ && heartbeat_ == Heartbeat::heard))
+    base += longest_stall_at_rest;
+  if (ack_wait_ && ack_wait_->is_accused) base = patience_when_accused;
   Duration patience = base + 3 * health.round_trip;
   const Duration allowance = allowance_for_congestion(health);
   // A SYN that waited for ARP leaves an estimate of seconds, which a quiet session is slow to lose.
@@ -316,6 +319,13 @@ void LinkJudge::suspect(Instant now) {
   usable_at_ = never;
   ack_wait_.reset();
   is_alarmed_ = false;
+}
+
+void LinkJudge::end_suspicion(const Circumstances& circumstances, Instant now) {
+  // A hidden backup is withdrawn again once the link is in use, so this is the last chance.
+  if (was_withdrawn_) look_for_other_way(circumstances, now);
+  reason_ = nullptr;
+  usable_at_ = never;
 }
 
 void LinkJudge::schedule(const ConnectionHealth& health, Instant now) {

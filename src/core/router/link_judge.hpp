@@ -57,6 +57,8 @@ class LinkJudge {
   [[nodiscard]] Instant deadline() const { return due_; }
   // Without a heartbeat, only frequent keepalives can find a cut.
   [[nodiscard]] bool wants_keepalives() const { return heartbeat_ != Heartbeat::heard; }
+  // If the link is suspect all the same, that is for an accusation.
+  [[nodiscard]] bool hears_bfd() const { return heartbeat_ == Heartbeat::heard; }
   [[nodiscard]] SourceState state() const;
   [[nodiscard]] bool is_suspect() const { return reason_ != nullptr; }
   // Suspect, and worse than no way at all.
@@ -97,6 +99,7 @@ class LinkJudge {
     Duration waited{};
     bool is_queued = false;  // behind others, so that probes cannot leave
     bool follows_false_alarm = false;
+    bool is_accused = false;
 
     void carry(auto& archive) {
       archive("began", began);
@@ -131,6 +134,7 @@ class LinkJudge {
   void follow_later_outage(const ConnectionHealth& health, Instant now);
   [[nodiscard]] bool has_tcp_shown_a_cut(const ConnectionHealth& health) const;
   void go_on_waiting(const ConnectionHealth& health, Instant now);
+  void weigh_accusation(const ConnectionHealth& health);
   void prove_outage(Instant now);
   [[nodiscard]] Duration patience(const ConnectionHealth& health) const;
   [[nodiscard]] Duration allowance_for_congestion(const ConnectionHealth& health) const;
@@ -141,6 +145,7 @@ class LinkJudge {
   [[nodiscard]] Duration slow_round_trip(const ConnectionHealth& health) const;
   [[nodiscard]] bool has_caught_up(const ConnectionHealth& health, Instant now);
   void suspect(Instant now);
+  void end_suspicion(const Circumstances& circumstances, Instant now);
   void schedule(const ConnectionHealth& health, Instant now);
 
   Heartbeat heartbeat_ = Heartbeat::absent;
@@ -150,7 +155,7 @@ class LinkJudge {
   bool has_bfd_failed_ = false;  // as opposed to being turned off
   Instant alarm_at_ = never;
   Instant false_alarm_until_;
-  Instant accused_until_ = Instant::min();  // it shortens the waits that begin before then
+  bool has_new_accusation_ = false;
   std::optional<AckWait> ack_wait_;
   std::optional<Outage> outage_;
   std::array<std::optional<Instant>, 2> earlier_outages_;  // the latest first

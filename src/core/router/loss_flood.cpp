@@ -1,14 +1,16 @@
 #include "core/router/loss_flood.hpp"
 
+#include <boost/container_hash/hash.hpp>
+
 namespace kestrel {
 
 void LossFlood::report(RouterId own_id, Asn own, Asn lost, Instant now) {
   // It ends a loss that has outlived everyone's memory of it. Few meshes are half as wide.
   constexpr std::uint8_t most_hops = 128;
-  const std::uint64_t time = now.time_since_epoch() / std::chrono::microseconds{1};
-  const auto id = static_cast<std::uint32_t>(std::to_underlying(own_id) * 0x9e3779b1U + time +
-                                             std::to_underlying(lost));
-  if (const Loss loss{id, own, lost, most_hops}; choose(loss, now)) waves_.push_back({loss, {}});
+  auto id = static_cast<std::size_t>(now.time_since_epoch().count());
+  boost::hash_combine(id, std::pair{std::to_underlying(own_id), std::to_underlying(lost)});
+  if (const Loss loss{static_cast<std::uint32_t>(id), own, lost, most_hops}; choose(loss, now))
+    waves_.push_back({loss, {}});
 }
 
 void LossFlood::hear(Loss loss, Slot from, Instant now) {

@@ -324,7 +324,7 @@ void Neighbor::report_link(SourceState before, Instant now) {
   if (before == SourceState::usable) {
     ++history_.suspicions;
     history_.last_suspect = now;
-    report_loss(now);
+    if (!judge_.hears_bfd()) report_loss(now);  // or one false loss could breed others
   }
   log(is_suspect() ? fmt::format("the link is suspect: {}; {}", suspect_reason(),
                                  link_state() == SourceState::suspect

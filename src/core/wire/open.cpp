@@ -191,19 +191,22 @@ class OpenDecoder {
         }
         break;
       case Capability::catalogs:
-        if (value.rest().size() >= features_length &&
-            load_big_u32(value.rest().data()) == features_magic) {
-          value.u32();
-          open_.features = {value.u16()};
-        } else if (value.rest().size() >= catalogs_length && value.u32() == catalogs_magic) {
-          const bool is_ours = value.u8() == catalogs_version && value.rest().empty();
-          (is_ours ? open_.catalogs : open_.has_other_version) = true;
-        }
+        read_catalogs_or_features(value);
         break;
       default:
         break;
     }
     value.take_rest();  // RFC 5492 §3: an unknown capability is ignored
+  }
+
+  void read_catalogs_or_features(Reader& value) {
+    const std::size_t length = value.rest().size();
+    const std::uint32_t magic = length >= catalogs_length ? value.u32() : 0;
+    if (magic == features_magic && length >= features_length) open_.features = {value.u16()};
+    if (magic == catalogs_magic) {
+      const bool is_ours = value.u8() == catalogs_version && value.rest().empty();
+      (is_ours ? open_.catalogs : open_.has_other_version) = true;
+    }
   }
 
   Open open_;

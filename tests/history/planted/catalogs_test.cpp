@@ -1,4 +1,5 @@
 // Routes that travel by name are judged like any others, and so is the use of catalogs itself.
+#include "catalogs/writer.hpp"
 #include "planted/planted_bug.hpp"
 
 namespace history {
@@ -126,6 +127,17 @@ TEST_F(PlantedByName, CatalogsUsedWithoutTheCapability) {
 TEST_F(PlantedByName, CatalogsOfferedAlthoughTurnedOff) {
   forgery.claimed_settings().plain_percent = 100;
   expect_caught({Rule::wrong_catalog_offer});
+}
+
+TEST_F(PlantedByName, NoneForALossThatIsSentOnce) {
+  say(frame(MessageType::catalogs, catalogs::loss_record(7, 1, 2)));
+  expect_held({Rule::catalog_protocol});
+}
+
+TEST_F(PlantedByName, LossSentTwice) {
+  const Bytes loss = catalogs::loss_record(7, 1, 2);
+  say(frame(MessageType::catalogs, catalogs::joined(loss, loss)));
+  expect_caught({Rule::catalog_protocol});
 }
 
 class PlantedHangUps : public PlantedByName {

@@ -88,7 +88,7 @@ TEST(LossesInAPartition, CostEachSessionAFewRecords) {
   net.advance(5s);
   const std::uint64_t records = net.total().losses;
   EXPECT_EQ(net.total().suspicions, 2 * across.size());
-  EXPECT_LE(records, 5 * 2 * (2 * half + across.size()));
+  EXPECT_LE(records, 5 * 2 * (2UZ * half + across.size()));
   net.advance(30s);
   EXPECT_EQ(net.total().losses, records);
 }
