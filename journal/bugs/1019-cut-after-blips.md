@@ -1,0 +1,11 @@
+# A dual-homed customer lost 7 s of packets in a cut that followed two blips
+
+**Found by:** a model that measured real packets on delayed links.
+
+**Cause:** A link's third outage in a minute never withdrew its routes. The provider's upstream preferred them, so it did not turn to the second provider until the hold timer.
+
+**Fix:** A flapping link is spared only if it is known to be the only way. [The entry on blips](../blips.md) has the design and its figures.
+
+**Test:** the stories `Blips`.
+
+**Left:** Outages under 0.9 s withdraw nothing, so a distant link that flaps faster than that keeps its traffic.
