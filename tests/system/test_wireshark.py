@@ -88,6 +88,16 @@ def test_a_blame_shows_its_time(network: Network) -> None:
     assert values(host, capture_of(host, BLAME), "kcat.time") == ["600"]
 
 
+def test_the_records_of_features_show_their_fields(network: Network) -> None:
+    host = network.host()
+    capture = capture_of(host, bytes.fromhex("10 0005 0060 01 18c00002"), bytes.fromhex("11 0006"),
+                         bytes.fromhex("12 00000007 00000008 00000009 80"))
+
+    for field, expected in (("serial", ["5", "6"]), ("distance", ["96"]), ("reporter", ["8"]),
+                            ("prefix", ["192.0.2.0/24"]), ("asn", ["9"]), ("hops", ["128"])):
+        assert values(host, capture, f"kcat.{field}") == expected
+
+
 def test_a_sync_and_its_reply_show_their_serials(network: Network) -> None:
     host = network.host()
     capture = capture_of(host, record(catalogs.SYNC, 5), record(catalogs.SYNCED, 6))
@@ -138,7 +148,7 @@ def test_a_set_shows_the_prefixes_that_it_meant_at_the_time(network: Network) ->
 
 
 @pytest.mark.parametrize("records, complaint", [
-    (b"\x10", "the kind is unknown"),
+    (b"\xff", "the kind is unknown"),
     (record(WITHDRAW, 7, b"\xc0\0"), "the set's form is unknown"),
     (catalogs.body(7, TWO[:-1]), "a field overruns its container")])
 def test_a_malformed_message_is_marked(network: Network, records: bytes, complaint: str) -> None:

@@ -13,6 +13,9 @@ constexpr Duration patience_when_alarmed = Milliseconds{160};
 constexpr Duration patience_without_bfd = Milliseconds{650};
 // A starved host stalls, and fills a path's queues, before a quiet session's TCP learns of it.
 constexpr Duration longest_stall_at_rest = Seconds{1};
+// With the loss of a related link as the second sign. BFD's alarm and the wait after it take as
+// long, so no shorter stall passes for a cut than on a link that does not rest.
+constexpr Duration patience_when_accused = Milliseconds{330};
 // A congested path loses packets too, and TCP then has only one try in a slow round trip.
 constexpr int waits_for_queueing = 8;
 constexpr Duration slowest_delayed_ack = Milliseconds{160};  // as it shows in TCP's estimate
@@ -42,14 +45,15 @@ constexpr Duration shortest_distant_round_trip = Milliseconds{1};
 // Bytes that came after the alarm speak for a queue, whose losses take longer to mend.
 constexpr Duration quiet_after_bytes = Milliseconds{1500};
 constexpr Duration longest_ack_delay = Milliseconds{500};  // RFC 1122 §4.2.3.2
-// A third outage in this time is flapping. So a site pays for two returns a minute at most.
+// A third outage in this time is flapping. So a site with no other way pays for two returns a
+// minute at most.
 constexpr Duration memory_of_an_outage = Seconds{60};
 // It was right to withdraw in a longer outage, so neither it nor those before it count as flapping.
 constexpr Duration longest_blip = Milliseconds{4500};
 
 // How long neither BFD nor TCP must be heard before routes without a backup are withdrawn. Another
 // make runs BFD only at its operator's word, so its times are that operator's own.
-Duration silence_of_a_cut(const ConnectionHealth& health, Circumstances circumstances) {
+Duration silence_of_a_cut(const ConnectionHealth& health, const Circumstances& circumstances) {
   if (circumstances.is_another_make)
     return std::max(usual_bfd_detection_time, circumstances.bfd.detection);
   return health.round_trip < shortest_distant_round_trip ? Duration{} : usual_bfd_detection_time;
@@ -78,7 +82,20 @@ void LinkJudge::note_keepalive(Instant now) {
   if (wants_keepalives()) due_ = now;
 }
 
-bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances, Instant now) {
+void LinkJudge::accuse(Instant now) {
+  has_new_accusation_ = true;
+  if (!is_alarmed_) alarm_at_ = now;
+  due_ = now;
+}
+
+void LinkJudge::note_other_way(Instant now) {
+  if (!outage_) return;  // or else the word may have waited on a second link that was cut too
+  other_way_until_ = now + memory_of_an_outage;
+  due_ = now;
+}
+
+bool LinkJudge::look(const ConnectionHealth& health, const Circumstances& circumstances,
+                     Instant now) {
   const bool has_delivered = std::exchange(delivered_, health.delivered) != health.delivered;
   if (has_delivered || !health.is_awaiting_ack) answered(health, now);
   note_estimate(health);
@@ -88,7 +105,7 @@ bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances
     alarm_at_ = never;
     unanswered_alarm_ = now;
     if (!is_given_up && !std::exchange(is_alarmed_, true)) ack_wait_.reset();
-    if (!outage_) outage_ = Outage{.began = now};
+    if (!outage_) outage_ = Outage{.began = now, .is_ahead_of_bfd = heartbeat_ == Heartbeat::heard};
   }
   const bool is_follow_up = ack_wait_.has_value();
   if (has_tcp_shown_a_cut(health)) {
@@ -102,18 +119,22 @@ bool LinkJudge::look(const ConnectionHealth& health, Circumstances circumstances
                         .is_queued = health.is_send_limited,
                         .follows_false_alarm = now < false_alarm_until_};
   }
+  weigh_accusation(health);
   if (is_given_up) follow_later_outage(health, now);
   if (outage_) weigh_outage(health, circumstances, now);
   is_cut_ = outage_ && outage_->is_cut;
   const bool is_in_doubt = is_alarmed_ || (is_follow_up && ack_wait_);
   const bool may_be_stale =
       is_on_probation() && circumstances.has_routes && !has_caught_up(health, now);
-  if (now >= usable_at_ && !is_in_doubt && !may_be_stale) {
-    reason_ = nullptr;
-    usable_at_ = never;
-  }
+  if (now >= usable_at_ && !is_in_doubt && !may_be_stale) end_suspicion(circumstances, now);
   schedule(health, now);
   return is_in_doubt;
+}
+
+// A link that failed along with the lost one fell silent well before that was noticed.
+void LinkJudge::weigh_accusation(const ConnectionHealth& health) {
+  if (std::exchange(has_new_accusation_, false) && is_alarmed_ && ack_wait_)
+    ack_wait_->is_accused |= health.silence >= patience_when_alarmed;
 }
 
 // By its own tries. Behind a closed window no probe of ours could add to those.
@@ -160,15 +181,27 @@ void LinkJudge::follow_later_outage(const ConnectionHealth& health, Instant now)
 
 void LinkJudge::prove_outage(Instant now) {
   if (!outage_ || std::exchange(outage_->is_proven, true)) return;
+  const auto is_recent = [now](std::optional<Instant> outage) {
+    return outage && now - *outage < memory_of_an_outage;
+  };
+  was_withdrawn_ &= is_recent(earlier_outages_.front());
   const auto third_latest =
       std::exchange(earlier_outages_.back(), std::exchange(earlier_outages_.front(), now));
-  if (third_latest && now - *third_latest < memory_of_an_outage)
-    outage_->culprit = Culprit::elsewhere;
+  outage_->is_third = is_recent(third_latest);
 }
 
-void LinkJudge::weigh_outage(const ConnectionHealth& health, Circumstances circumstances,
+void LinkJudge::look_for_other_way(const Circumstances& circumstances, Instant now) {
+  if (circumstances.has_other_way()) other_way_until_ = now + memory_of_an_outage;
+}
+
+void LinkJudge::weigh_outage(const ConnectionHealth& health, const Circumstances& circumstances,
                              Instant now) {
   if (outage_->culprit == Culprit::unknown) outage_->culprit = circumstances.culprit;
+  if (std::exchange(outage_->is_third, false)) {
+    look_for_other_way(circumstances, now);
+    outage_->is_spared = was_withdrawn_ || !circumstances.may_hide_backups;
+  }
+  outage_->is_spared &= now >= other_way_until_;
   const Duration length = now - outage_->began;
   if (length > longest_blip && outage_->is_cut) earlier_outages_ = {};
   const bool has_bytes_arrived = health.silence < length;
@@ -177,13 +210,15 @@ void LinkJudge::weigh_outage(const ConnectionHealth& health, Circumstances circu
     if (!is_quiet) outage_.reset();
     return;
   }
-  const Duration silence = std::min(health.silence, circumstances.bfd.alarm + length);
+  const Duration before_alarm = outage_->is_ahead_of_bfd ? Duration{} : circumstances.bfd.alarm;
+  const Duration silence = std::min(health.silence, before_alarm + length);
   outage_->long_enough_at = now - silence + silence_of_a_cut(health, circumstances);
   // A Kestrel runs on Linux, which answers a few probes promptly.
   const bool may_be_delayed =
       circumstances.is_another_make && length < longest_ack_delay + 3 * health.round_trip;
   outage_->is_cut = outage_->is_proven && outage_->culprit == Culprit::link && is_quiet &&
-                    now >= outage_->long_enough_at && !may_be_delayed;
+                    now >= outage_->long_enough_at && !may_be_delayed && !outage_->is_spared;
+  was_withdrawn_ |= outage_->is_cut;
 }
 
 const char* LinkJudge::reason() const {
@@ -193,9 +228,12 @@ const char* LinkJudge::reason() const {
 }
 
 Duration LinkJudge::patience(const ConnectionHealth& health) const {
-  const Duration base = is_alarmed_ ? patience_when_alarmed : patience_without_bfd;
+  Duration base = is_alarmed_ ? patience_when_alarmed : patience_without_bfd;
+  // While BFD is heard, only an accusation raises an alarm, and only at rest.
+  if (heartbeat_ == Heartbeat::missed_at_rest || (is_alarmed_ && heartbeat_ == Heartbeat::heard))
+    base += longest_stall_at_rest;
+  if (ack_wait_ && ack_wait_->is_accused) base = patience_when_accused;
   Duration patience = base + 3 * health.round_trip;
-  if (heartbeat_ == Heartbeat::missed_at_rest) patience += longest_stall_at_rest;
   const Duration allowance = allowance_for_congestion(health);
   // A SYN that waited for ARP leaves an estimate of seconds, which a quiet session is slow to lose.
   const Duration estimate = allowance > Duration{} && health.delivered > packets_to_forget_handshake
@@ -275,10 +313,19 @@ void LinkJudge::suspect(Instant now) {
                                    now + time_to_forgive_one * (probations.size() + 1));
   reason_ = is_alarmed_ ? "BFD missed a packet, and TCP gets no acknowledgement"
                         : "TCP gets no acknowledgement";
+  if (heartbeat_ == Heartbeat::heard)
+    reason_ = "a related link was lost, and TCP gets no acknowledgement";
   prove_outage(now);
   usable_at_ = never;
   ack_wait_.reset();
   is_alarmed_ = false;
+}
+
+void LinkJudge::end_suspicion(const Circumstances& circumstances, Instant now) {
+  // A hidden backup is withdrawn again once the link is in use, so this is the last chance.
+  if (was_withdrawn_) look_for_other_way(circumstances, now);
+  reason_ = nullptr;
+  usable_at_ = never;
 }
 
 void LinkJudge::schedule(const ConnectionHealth& health, Instant now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 
 #include "core/base/heartbeat.hpp"
@@ -22,6 +23,9 @@ struct Circumstances {
   bool is_another_make = false;
   BfdTimes bfd{};
   bool has_routes = false;  // which it may have withdrawn during a cut
+  // Others prefer its routes to their own backups, and show us those only after a withdrawal.
+  bool may_hide_backups = false;
+  std::function<bool()> has_other_way = [] { return false; };  // it reads the table
 };
 
 // Decides whether the link under an established session is usable or suspect (docs/links.md).
@@ -29,23 +33,32 @@ struct Circumstances {
 // There is one kind of proof: the neighbor's TCP leaves our bytes unacknowledged. Its kernel
 // answers even while its daemon is paused, and no filter stops that without stopping the session.
 // BFD says when to probe. While it is heard nothing is probed, since even a kernel may not answer
-// for as long as a starved daemon holds the socket's lock.
+// for as long as a starved daemon holds the socket's lock. Only where BFD rests does the loss of a
+// related link stand in for its alarm.
 //
 // A suspect link is only avoided, which is nearly free. It takes more to call it *cut*, since that
-// withdraws the prefixes that have no other way.
+// withdraws the prefixes that have no other way. Earlier outages never delay that where it could
+// move traffic. They only spare a flapping link that is known to be the only way.
 class LinkJudge {
  public:
   void set_heartbeat(Heartbeat heartbeat, Instant now);
   // A keepalive serves as a probe too.
   void note_keepalive(Instant now);
+  // A link has been lost that may have failed along with this one.
+  void accuse(Instant now);
+  // The neighbor's network has been heard from by way of others.
+  void note_other_way(Instant now);
   [[nodiscard]] bool wants_look(Instant now) const { return now >= due_; }
   // Returns whether to send a probe: any byte that the neighbor's TCP has to acknowledge.
-  [[nodiscard]] bool look(const ConnectionHealth& health, Circumstances circumstances, Instant now);
+  [[nodiscard]] bool look(const ConnectionHealth& health, const Circumstances& circumstances,
+                          Instant now);
 
   // When look() is due.
   [[nodiscard]] Instant deadline() const { return due_; }
   // Without a heartbeat, only frequent keepalives can find a cut.
   [[nodiscard]] bool wants_keepalives() const { return heartbeat_ != Heartbeat::heard; }
+  // If the link is suspect all the same, that is for an accusation.
+  [[nodiscard]] bool hears_bfd() const { return heartbeat_ == Heartbeat::heard; }
   [[nodiscard]] SourceState state() const;
   [[nodiscard]] bool is_suspect() const { return reason_ != nullptr; }
   // Suspect, and worse than no way at all.
@@ -71,6 +84,8 @@ class LinkJudge {
     archive("outage", outage_);
     archive("last outage", earlier_outages_.front());
     archive("outage before last", earlier_outages_.back());
+    archive("withdrawn?", was_withdrawn_);
+    archive("other way until?", other_way_until_);
     archive("delivered", delivered_);
     archive("due", due_);
     archive("forgiven at", forgiven_at_);
@@ -84,6 +99,7 @@ class LinkJudge {
     Duration waited{};
     bool is_queued = false;  // behind others, so that probes cannot leave
     bool follows_false_alarm = false;
+    bool is_accused = false;
 
     void carry(auto& archive) {
       archive("began", began);
@@ -98,7 +114,10 @@ class LinkJudge {
   struct Outage {
     Instant began;
     Culprit culprit = Culprit::unknown;
-    bool is_proven = false;  // TCP has had its time to answer
+    bool is_ahead_of_bfd = false;  // an accusation began it
+    bool is_proven = false;        // TCP has had its time to answer
+    bool is_third = false;         // in a minute, and we have yet to ask whether it is to be spared
+    bool is_spared = false;        // it flaps, and withdrawing would gain nothing
     bool is_cut = false;
     Instant long_enough_at = never;  // for a cut, if the silence lasts
 
@@ -109,10 +128,13 @@ class LinkJudge {
   };
 
   [[nodiscard]] bool is_about_to_be_quiet(const ConnectionHealth& health, Instant now) const;
-  void weigh_outage(const ConnectionHealth& health, Circumstances circumstances, Instant now);
+  void weigh_outage(const ConnectionHealth& health, const Circumstances& circumstances,
+                    Instant now);
+  void look_for_other_way(const Circumstances& circumstances, Instant now);
   void follow_later_outage(const ConnectionHealth& health, Instant now);
   [[nodiscard]] bool has_tcp_shown_a_cut(const ConnectionHealth& health) const;
   void go_on_waiting(const ConnectionHealth& health, Instant now);
+  void weigh_accusation(const ConnectionHealth& health);
   void prove_outage(Instant now);
   [[nodiscard]] Duration patience(const ConnectionHealth& health) const;
   [[nodiscard]] Duration allowance_for_congestion(const ConnectionHealth& health) const;
@@ -123,6 +145,7 @@ class LinkJudge {
   [[nodiscard]] Duration slow_round_trip(const ConnectionHealth& health) const;
   [[nodiscard]] bool has_caught_up(const ConnectionHealth& health, Instant now);
   void suspect(Instant now);
+  void end_suspicion(const Circumstances& circumstances, Instant now);
   void schedule(const ConnectionHealth& health, Instant now);
 
   Heartbeat heartbeat_ = Heartbeat::absent;
@@ -132,9 +155,12 @@ class LinkJudge {
   bool has_bfd_failed_ = false;  // as opposed to being turned off
   Instant alarm_at_ = never;
   Instant false_alarm_until_;
+  bool has_new_accusation_ = false;
   std::optional<AckWait> ack_wait_;
   std::optional<Outage> outage_;
   std::array<std::optional<Instant>, 2> earlier_outages_;  // the latest first
+  bool was_withdrawn_ = false;  // in one of those, or of the outages that ran up to them
+  Instant other_way_until_;     // for so long its routes count as having one
   std::uint32_t delivered_ = 0;
   Instant due_ = never;
   Duration last_estimate_ = Duration::max();  // of TCP's slow round trip

@@ -5,6 +5,7 @@
 #include "core/policy/interim_filter.hpp"
 #include "core/policy/roa_table.hpp"
 #include "core/router/higher_limit.hpp"
+#include "core/router/other_ways.hpp"
 #include "core/router/received_paths.hpp"
 #include "core/table/tails.hpp"
 
@@ -281,6 +282,8 @@ Circumstances Neighbor::circumstances(const Connection& connection, Instant now)
                       .bfd = bfd_times_,
                       .has_routes = accepted() > 0};
   const Relationship relationship = config_.session.relationship;
+  found.may_hide_backups = relationship != Relationship::provider;
+  found.has_other_way = [this] { return has_other_way(parts_.rib.table(), slot_); };
   if (relationship == Relationship::route_server) found.culprit = Culprit::elsewhere;
   if (relationship == Relationship::route_server_client) {
     const std::optional<Instant> alarm = judge_.unexplained_since();
@@ -321,6 +324,7 @@ void Neighbor::report_link(SourceState before, Instant now) {
   if (before == SourceState::usable) {
     ++history_.suspicions;
     history_.last_suspect = now;
+    if (!judge_.hears_bfd()) report_loss(now);  // or one false loss could breed others
   }
   log(is_suspect() ? fmt::format("the link is suspect: {}; {}", suspect_reason(),
                                  link_state() == SourceState::suspect
@@ -414,6 +418,8 @@ void Neighbor::join_table(Instant last_heard) {
   parts_.rib.add_neighbor(source, import_profile(slot_, connection.link, connection.agreement),
                           {export_profile(connection), &connection.output(), &history_.sent,
                            connection.agreement.catalogs});
+  if (connection.agreement.features().has(Feature::route_questions))
+    parts_.rib.exporter().holds().questions().allow_examples(slot_);
   join_with_further_slots();
   if (config_.session.relationship == Relationship::route_server_client &&
       connection.agreement.hold_time != Seconds{0}) {
@@ -455,6 +461,7 @@ void Neighbor::session_lost(Instant now) {
     quarantine_.impose();
   const bool was_cut = link_state() == SourceState::suspect ||
                        (is_suspect() && session_.established()->ending.is_ours);
+  if (ending.is_path_dead && !is_suspect()) report_loss(now);
   judge_ = {};
   life_ = {};
   reading_ = {};
@@ -512,7 +519,9 @@ std::expected<void, Notification> Neighbor::catalog_message_received(Bytes body,
                        history_.updates_received,
                        now,
                        reading_,
-                       session_.established()->sync}
+                       session_.established()->sync,
+                       parts_.flood,
+                       session_.established()->agreement.features()}
       .read(body);
 }
 

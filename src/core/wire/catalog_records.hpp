@@ -4,6 +4,7 @@
 
 #include "core/base/time.hpp"
 #include "core/wire/catalog_body.hpp"
+#include "core/wire/features.hpp"
 #include "core/wire/message.hpp"
 
 // The records of docs/catalogs.md.
@@ -25,7 +26,10 @@ enum class RecordKind : std::uint8_t {
   answer,
   wait,
   sync,
-  synced
+  synced,
+  ask_route,
+  answer_route,
+  loss
 };
 
 inline constexpr std::uint8_t catalogs_version = 3;
@@ -39,6 +43,20 @@ struct Blame {
   bool several = false;  // so were links to others, lately
 
   bool operator==(const Blame&) const = default;
+};
+
+// A link that has fallen silent, as it is told to the whole mesh.
+struct Loss {
+  std::uint32_t id = 0;
+  Asn reporter{};
+  Asn lost{};             // at the link's far end
+  std::uint8_t hops = 0;  // how often it may still be passed on
+};
+
+// Names a route that has no path number, by one of its prefixes.
+struct RouteExample {
+  Prefix prefix;
+  std::uint16_t distance = 0;  // from the origin. It falls with each router that is asked
 };
 
 // A set as it was read. Its meaning depends on the size of its catalog.
@@ -63,10 +81,13 @@ struct Record {
   Blame blame;
   Milliseconds time{};  // for which a blame lasts
   std::uint16_t path = 0;
+  RouteExample example{};
+  Loss loss{};
 };
 
 std::unexpected<Notification> malformed_catalogs(std::string_view why);
-std::expected<void, Notification> read_record(Reader& reader, Record& record);
+std::expected<void, Notification> read_record(Reader& reader, Record& record,
+                                              Features features = {});
 
 // Without its set, which must follow.
 void encode(const Record& record, Buffer& out);

@@ -15,6 +15,8 @@ constexpr std::uint8_t capabilities_parameter = 2;
 constexpr std::uint8_t long_form_marker = 255;  // RFC 9072
 constexpr std::uint32_t catalogs_magic = 0x4b524750;
 constexpr std::uint8_t catalogs_length = 5;
+constexpr std::uint32_t features_magic = 0x4b524654;  // KRFT
+constexpr std::uint8_t features_length = 6;
 constexpr std::uint32_t meds_magic = 0x4b52464c;  // KRFL
 constexpr std::uint8_t meds_length = 5;
 constexpr std::uint8_t reflects_flag = 1;
@@ -182,16 +184,23 @@ class OpenDecoder {
           open_.reflects = (value.u8() & reflects_flag) != 0;
         break;
       case Capability::catalogs:
-        if (value.rest().size() >= catalogs_length && value.u32() == catalogs_magic) {
-          const bool is_ours = value.u8() == catalogs_version && value.rest().empty();
-          (is_ours ? open_.catalogs : open_.has_other_version) = true;
-        }
+        read_catalogs_or_features(value);
         break;
       default:
         open_.has_unknown_capability = true;
         break;
     }
     value.take_rest();  // RFC 5492 §3: an unknown capability is ignored
+  }
+
+  void read_catalogs_or_features(Reader& value) {
+    const std::size_t length = value.rest().size();
+    const std::uint32_t magic = length >= catalogs_length ? value.u32() : 0;
+    if (magic == features_magic && length >= features_length) open_.features = {value.u16()};
+    if (magic == catalogs_magic) {
+      const bool is_ours = value.u8() == catalogs_version && value.rest().empty();
+      (is_ours ? open_.catalogs : open_.has_other_version) = true;
+    }
   }
 
   Open open_;
@@ -241,6 +250,11 @@ Buffer encode_capabilities(const Open& open) {
     begin(Capability::meds, meds_length);
     out.u32(meds_magic);
     out.u8(*open.reflects ? reflects_flag : 0);
+  }
+  if (open.catalogs && open.features != Features{}) {
+    begin(Capability::catalogs, features_length);
+    out.u32(features_magic);
+    out.u16(open.features.bits);
   }
   if (open.catalogs) {
     begin(Capability::catalogs, catalogs_length);

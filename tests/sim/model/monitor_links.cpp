@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration detection_with_bfd = Seconds{1};
 constexpr Duration detection_without = Seconds{2};
+constexpr Duration detection_at_rest = Milliseconds{3400};
 constexpr Duration memory_of_flapping = Seconds{60};
 constexpr Duration longest_probation = Seconds{16};
 constexpr Duration time_to_resend = Milliseconds{400};
@@ -16,6 +17,8 @@ constexpr Duration time_to_resend = Milliseconds{400};
 Duration slack(const Socket& socket, Duration lag) {
   return 10 * socket.cable->traits.delay + 8 * lag;
 }
+
+Duration detection_by(const Bfd& bfd) { return bfd.rests ? detection_at_rest : detection_with_bfd; }
 
 // Nothing can then be sent that would need an answer.
 bool is_window_closed(const Socket& socket) {
@@ -43,22 +46,24 @@ void Monitor::link_judged(const Neighbor& neighbor) {
 }
 
 void Monitor::link_regraded(const Neighbor& neighbor) {
-  const LiveSession& session = sessions_.at(index_of(neighbor.config().session.port));
+  LiveSession& session = sessions_.at(index_of(neighbor.config().session.port));
+  session.was_ever_cut |= neighbor.judge().is_cut();
   reconsider_offers(*session.socket);
   if (neighbor.judge().is_cut()) check_grounds_for_cut(session);
 }
 
-// Only BFD's loss may cost a prefix its only way.
+// Only BFD's loss may cost a prefix its only way, or where it rests that of another link.
 void Monitor::check_grounds_for_cut(const LiveSession& session) const {
   const Bfd& bfd = *session.socket->cable->bfd;
-  if (bfd.heartbeat == Heartbeat::heard || bfd.heard_from == never ||
+  if ((bfd.heartbeat == Heartbeat::heard && !bfd.rests) || bfd.heard_from == never ||
       session.plan->relationship == Relationship::route_server) {
     fail(fmt::format("takes its link to r{} for cut without grounds", session.plan->who.index));
   }
 }
 
-// Whether a link that had BFD, and has not flapped, has fallen wholly silent. A route server may
-// blame itself for that, which tests/system/test_blips.py covers.
+// Whether a link that had BFD, has fallen wholly silent. A route server may blame itself for that,
+// which tests/system/test_blips.py covers. Flapping excuses only a link that is known to be the
+// only way, and unless it leads to a provider, it takes a withdrawal to know that.
 bool Monitor::must_be_cut(const LiveSession& session) {
   const Cable& cable = *session.socket->cable;
   const Instant broken_since = session.socket->broken_since();
@@ -69,7 +74,9 @@ bool Monitor::must_be_cut(const LiveSession& session) {
          cable.bfd->was_heard_at(broken_since) &&
          session.socket->in().last_arrival <= broken_since &&
          (mended_at < *session.neighbor->history().last_up ||
-          broken_since - mended_at > memory_of_flapping);
+          broken_since - mended_at > memory_of_flapping ||
+          (session.plan->relationship != Relationship::provider && !session.was_ever_cut &&
+           cable.bfd->heard_from > mended_at));
 }
 
 void Monitor::check_suspect_link(const LiveSession& session, Instant since, Duration late) const {
@@ -79,7 +86,7 @@ void Monitor::check_suspect_link(const LiveSession& session, Instant since, Dura
   const bool is_cut = session.neighbor->judge().is_cut();
   if (const Instant broken_since = socket.broken_since(); broken_since != never) {
     if (!is_cut && must_be_cut(session) && !is_window_closed(socket) &&
-        now - std::max(broken_since, since) > detection_with_bfd) {
+        now - std::max(broken_since, since) > detection_by(*socket.cable->bfd)) {
       fail(fmt::format("keeps the routes of its cut link to r{}", index));
     }
   } else if (!socket.peer->is_gone()) {
@@ -105,7 +112,7 @@ void Monitor::check_links(Instant running_since, Duration worst_lag) const {
     } else if (broken_since != never && !is_window_closed(socket)) {
       const bool had_bfd = broken_since >= since && cable.bfd->was_heard_at(broken_since);
       if (now - std::max(broken_since, since) >
-          (had_bfd ? detection_with_bfd : detection_without) + late) {
+          (had_bfd ? detection_by(*cable.bfd) : detection_without) + late) {
         fail(fmt::format("still uses its broken link to r{}", index));
       }
     }
