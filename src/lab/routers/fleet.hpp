@@ -34,6 +34,7 @@ class Fleet {
   ~Fleet();
 
   [[nodiscard]] const Setup& setup() const { return setup_; }
+  [[nodiscard]] HostIndex host() const { return host_; }
   [[nodiscard]] const std::vector<RouterIndex>& routers() const { return routers_; }
   // Those of them that should answer.
   [[nodiscard]] std::vector<RouterIndex> present() const;

@@ -20,6 +20,7 @@ class Process {
   Process& operator=(Process&&) = delete;
   ~Process();
 
+  [[nodiscard]] pid_t id() const { return id_; }
   void signal(int number) const;
   void lower_priority(int steps) const;
   void wait();
