@@ -26,6 +26,9 @@ class Oracle {
   [[nodiscard]] const std::vector<RouterIndex>& routers() const { return routers_; }
   [[nodiscard]] const Conditions& conditions() const { return conditions_; }
   [[nodiscard]] OriginClass class_of(PrefixIndex prefix) const { return class_of_[prefix]; }
+  [[nodiscard]] std::span<const Source> sources(OriginClass origins) const {
+    return classes_[origins].sources;
+  }
   // The neighbor that the route comes from, `router` itself for its own, or no_route.
   [[nodiscard]] RouterIndex next_hop(OriginClass origins, RouterIndex router) const;
   // The same as a router reports it: 0 for its own route, and nothing if it has none.

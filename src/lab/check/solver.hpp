@@ -35,6 +35,10 @@ class Solver {
   std::span<const RouterIndex> solve(std::span<const Source> sources);
   // The neighbor that the route comes from, or `router` itself.
   [[nodiscard]] RouterIndex next_hop(RouterIndex router) const { return nodes_[router].best.from; }
+  // Whether the router's route crosses that link, if it is usable.
+  [[nodiscard]] bool advertises(RouterIndex router, const Link& link) const {
+    return nodes_[router].passes_on && may_send(router, link);
+  }
   // How many sessions carry the route, each direction counted apart.
   [[nodiscard]] std::size_t count_advertisements() const;
 
