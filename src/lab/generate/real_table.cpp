@@ -55,24 +55,41 @@ Route read_route(Reader attributes) {
   return route;
 }
 
-// The IPv4 routes at the end of the recording.
+// By prefix and path identifier.
+using Offers = std::map<std::pair<Prefix, std::uint32_t>, Route>;
+
+// A route without a path withdraws them.
+void apply_nlri(Bytes nlri, bool has_path_ids, const Route& route, Offers& offers) {
+  for (Reader reader{nlri}; !reader.empty();) {
+    const std::uint32_t id = has_path_ids ? reader.u32() : 0;
+    const unsigned length = reader.u8();
+    const Bytes address = reader.take(bytes_for(length));
+    if (!reader.ok() || length > address_bits(Family::ipv4)) {
+      refuse("the MRT file has an UPDATE with a malformed prefix");
+    }
+    const std::pair key{Prefix{Address{Family::ipv4, address}, length}, id};
+    offers.erase(key);
+    if (!route.path.empty()) offers.emplace(key, route);
+  }
+}
+
+// The IPv4 routes at the end of the recording. Of a prefix's several paths, the shortest counts.
 std::map<Prefix, Route> read_routes(const std::filesystem::path& mrt_file) {
-  std::map<Prefix, Route> routes;
-  const auto apply = [&](Bytes prefixes, const Route& route) {
-    for_each_prefix(Family::ipv4, prefixes, [&](unsigned length, Bytes address) {
-      const Prefix prefix{Address{Family::ipv4, address}, length};
-      routes.erase(prefix);
-      if (!route.path.empty()) routes.emplace(prefix, route);
-    });
-  };
+  Offers offers;
   const auto records = gunzip(mrt_file);
   for (Reader file{records}; !file.empty();) {
-    Reader message{take_message(file)};
+    const auto [bytes, has_path_ids] = take_logged_message(file);
+    Reader message{bytes};
     message.take(bgp::header_size - 1);
     if (bgp::MessageType{message.u8()} != bgp::MessageType::update) continue;
-    apply(message.take(message.u16()), {});
+    apply_nlri(message.take(message.u16()), has_path_ids, {}, offers);
     const Route route = read_route(Reader{message.take(message.u16())});
-    apply(message.rest(), route);
+    apply_nlri(message.rest(), has_path_ids, route, offers);
+  }
+  std::map<Prefix, Route> routes;
+  for (auto& [key, route] : offers) {
+    Route& best = routes[key.first];
+    if (best.path.empty() || route.path.size() < best.path.size()) best = std::move(route);
   }
   if (routes.empty()) {
     refuse("{} has no IPv4 routes in BGP4MP records with four-byte ASNs", mrt_file.string());

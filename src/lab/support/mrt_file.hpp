@@ -26,19 +26,34 @@ inline std::vector<std::uint8_t> gunzip(const std::filesystem::path& path) {
   return all;
 }
 
+struct LoggedMessage {
+  Bytes bytes;
+  bool has_path_ids = false;  // before each prefix (RFC 8050 §3)
+};
+
 // The BGP message in the next record, if it has one with four-byte ASNs (RFC 6396 §4.4.3).
-inline Bytes take_message(Reader& file) {
+inline LoggedMessage take_logged_message(Reader& file) {
   constexpr unsigned bgp4mp = 16;
   constexpr unsigned bgp4mp_et = 17;
   constexpr unsigned message_as4 = 4;
+  constexpr unsigned message_as4_add_path = 9;
   file.u32();
   const unsigned type = file.u16();
   const unsigned subtype = file.u16();
   Reader record{file.take(file.u32())};
-  if ((type != bgp4mp && type != bgp4mp_et) || subtype != message_as4) return {};
+  if ((type != bgp4mp && type != bgp4mp_et) ||
+      (subtype != message_as4 && subtype != message_as4_add_path)) {
+    return {};
+  }
   record.take(type == bgp4mp_et ? 14 : 10);
   record.take(record.u16() == 1 ? 8 : 32);
-  return record.rest();
+  return {record.rest(), subtype == message_as4_add_path};
+}
+
+// The same, if it can be sent as it is on a session without ADD-PATH.
+inline Bytes take_message(Reader& file) {
+  const LoggedMessage message = take_logged_message(file);
+  return message.has_path_ids ? Bytes{} : message.bytes;
 }
 
 }  // namespace kestrel::lab
