@@ -63,8 +63,9 @@ class EventWriter {
   // Each round takes another small member, starting with the largest that qualifies.
   [[nodiscard]] MemberIndex choose(Victim victim, std::uint32_t round) const {
     if (victim == Victim::carrier) {
-      return std::ranges::max(members_, {},
-                              [&](auto index) { return cone_size(scenario_, index); });
+      std::vector<std::size_t> sizes(members_.size());
+      for (const MemberIndex member : members_) sizes[member] = cone_size(scenario_, member);
+      return static_cast<MemberIndex>(std::ranges::max_element(sizes) - sizes.begin());
     }
     if (victim == Victim::large || victim == Victim::withdrawal) return members_.back();
     std::vector<MemberIndex> order = members_;
