@@ -1,11 +1,17 @@
+#include "lab/generate/as_graph.hpp"
 #include "lab/generate/parts.hpp"
+#include "lab/support/text.hpp"
 
 namespace kestrel::lab {
 
 ScenarioText generate(const Recipe& recipe) {
   Random random{recipe.seed};
   ScenarioText text;
-  generate_topology(recipe, random, text);
+  if (recipe.as_graph.empty()) {
+    generate_topology(recipe, random, text);
+  } else {
+    text = as_graph_topology(recipe.as_graph.string(), read_file(recipe.as_graph), recipe.largest);
+  }
   const Scenario topology = parse_scenario(text);
   if (recipe.real_table.empty()) {
     text.prefixes = generate_prefixes(recipe, random, topology);

@@ -25,6 +25,8 @@ struct Recipe {
   std::uint32_t routers = 100;
   std::uint32_t members = 0;  // 0: a quarter of the routers
   Shape shape = Shape::tiered;
+  std::filesystem::path as_graph;  // a file of AS relationships, in place of those three
+  std::uint32_t largest = 0;       // of its ASes; 0: all
 
   std::uint32_t prefixes = 10'000;
   double set_size = 40;  // prefixes that share their attributes, on average
