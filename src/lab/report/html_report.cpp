@@ -13,6 +13,7 @@ constexpr std::string_view style_sheet = R"(
 body { font: 15px/1.45 sans-serif; color: #222; background: #fff; max-width: 920px; margin: 2em auto; padding: 0 1em; }
 h1 { font-size: 1.5em; margin-bottom: 0; overflow-wrap: anywhere; }
 h2 { font-size: 1.15em; margin-top: 1.8em; }
+h3 { font-size: 1em; }
 div { overflow-x: auto; }
 table { border-collapse: collapse; width: 100%; }
 td, th { padding: .25em .6em; border-bottom: 1px solid #e3e3e3; text-align: right; font-variant-numeric: tabular-nums; }
@@ -118,6 +119,15 @@ std::string table(const Table& rows, bool has_heading) {
   return html + "</table></div>\n";
 }
 
+std::string time_section(const Record& record) {
+  std::string html = time_plot(record);
+  for (const auto& [title, rows, notes] : time_tables(record)) {
+    html += fmt::format("<h3>{}</h3>\n{}<p>{}</p>\n", escape_markup(title), table(rows, true),
+                        escape_markup(fmt::format("{}", fmt::join(notes, " "))));
+  }
+  return html;
+}
+
 std::string promises(const Record& record) {
   std::string html = "<table>\n";
   for (const Verdict& verdict : verdicts(record)) {
@@ -150,6 +160,8 @@ std::string html_report(const Record& record) {
 {4}
 <h2>Events</h2>
 {5}
+<h2>Where the time goes</h2>
+{9}
 <h2>Routers still wrong</h2>
 <p>A router is wrong from the event until its last change of route. A dashed line marks detection,
 when the last lost session was dropped.</p>
@@ -162,7 +174,8 @@ when the last lost session was dropped.</p>
       record.passed() ? "<span class='good'>passed</span>" : "<span class='bad'>failed</span>",
       escape_markup(describe_exchange(record)), promises(record),
       table(episode_table(record), true) + table(last_router_table(record), true),
-      episode_plots(record), table(figure_table(record), false), timeline_plots(record));
+      episode_plots(record), table(figure_table(record), false), timeline_plots(record),
+      time_section(record));
 }
 
 std::string svg_report(const Record& record) {

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/report/report.hpp"
+#include "lab/report/time_use.hpp"
 
 namespace kestrel::lab {
 namespace {
@@ -19,6 +20,35 @@ Json session_change(const SessionChange& change) {
           {"neighbor", change.neighbor},
           {"state", change.state},
           {"reason", change.reason}};
+}
+
+Json parts_by_name(const Parts& parts) {
+  Json object;
+  for (const auto& [name, amount] : parts) object[name] = seconds(amount);
+  return object;
+}
+
+// Every field is there, and null if it is not known.
+Json time_fields(const Record& record, const Episode& episode) {
+  const auto measured = time_use(record, episode);
+  const TimeUse use = measured.value_or(TimeUse{});
+  const auto if_known = [](bool is_known, const Json& value) { return is_known ? value : Json(); };
+  const LeastWork least = use.least.value_or(LeastWork{});
+  return {{"half_s", if_known(measured.has_value(), seconds(use.half))},
+          {"ninety_s", if_known(measured.has_value(), seconds(use.ninety))},
+          {"limit_s", use.limit ? Json(*use.limit) : Json()},
+          {"least_work", if_known(use.least.has_value(), {{"route_changes", least.route_changes},
+                                                          {"prefixes_sent", least.prefixes},
+                                                          {"sends", least.sends}})},
+          {"cores", if_known(use.core_count > 0, use.core_count)},
+          {"core_shares", parts_by_name(use.cores)},
+          {"daemon_shares", parts_by_name(use.daemons)},
+          {"turns", seconds(use.turns)},
+          {"mean_running_s", if_known(use.turns.has_value(), seconds(use.mean_running))},
+          {"last_running_s", if_known(use.turns.has_value(), seconds(use.last_running))},
+          {"last_host", if_known(use.turns.has_value(), episode.last_load.host)},
+          {"waited_for", measured ? Json(use.waited_for()) : Json()},
+          {"waits_s", parts_by_name(use.waits)}};
 }
 
 Json episodes(const Record& record) {
@@ -45,6 +75,7 @@ Json episodes(const Record& record) {
          {"harm_routers", harm.routers},
          {"last_resort_withdrawals", episode.last_resort_withdrawals},
          {"false_suspicions", episode.false_suspicions}});
+    list.back().update(time_fields(record, episode));
   }
   return list;
 }
@@ -74,6 +105,7 @@ std::string json_report(const Record& record) {
       {"longest_search_s", seconds(record.longest_search)},
       {"latest_keepalive_ms", record.latest_keepalive_ms},
       {"bytes_between_hosts", record.bytes_between_hosts},
+      {"limit_rule", limit_rule()},
       {"events", episodes(record)},
       {"findings", Json::array()}};
   for (const auto& [make, used] : record.usage) {

@@ -14,7 +14,10 @@ void append(std::vector<T>& to, const std::vector<T>& more) {
 }
 
 void combine(Episode& whole, const Episode& part) {
-  if (part.clean() > whole.clean()) whole.last_router = part.last_router;
+  if (part.clean() > whole.clean()) {
+    whole.last_router = part.last_router;
+    whole.last_load = part.last_load;
+  }
   if (part.awaited.at > whole.awaited.at) whole.awaited = part.awaited;
   append(whole.finishes, part.finishes);
   whole.detection = std::max(whole.detection, part.detection);
@@ -25,6 +28,10 @@ void combine(Episode& whole, const Episode& part) {
   whole.harm += part.harm;
   whole.last_resort_withdrawals += part.last_resort_withdrawals;
   whole.false_suspicions += part.false_suspicions;
+  whole.lacked_link = std::max(whole.lacked_link, part.lacked_link);
+  append(whole.loads, part.loads);
+  append(whole.holds, part.holds);
+  whole.least_work.insert(part.least_work.begin(), part.least_work.end());
 }
 
 void combine(Check& whole, const Check& part) {

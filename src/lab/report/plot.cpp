@@ -55,7 +55,87 @@ std::string line(const std::vector<Point>& pixels, std::string_view style) {
   return fmt::format("<polyline points='{}' fill='none' {}/>\n", points, style);
 }
 
+std::string box(Point corner, Point size, std::string_view color) {
+  return fmt::format("<rect x='{:.1f}' y='{:.1f}' width='{:.1f}' height='{:.1f}' fill='{}'/>\n",
+                     corner.x, corner.y, size.x, size.y, color);
+}
+
+std::string opening(std::string_view title, double left, Point size) {
+  return fmt::format(
+             "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 {0} {1}' width='{0}' role='img' "
+             "font-family='sans-serif' font-size='12' fill='#333'>\n<title>{2}</title>\n"
+             "<rect width='{0}' height='{1}' fill='#fff'/>\n",
+             size.x, size.y, escape_markup(title)) +
+         text({left, 20}, "font-size='14' font-weight='bold'", title);
+}
+
+// Time in which nothing is known to have happened is gray.
+std::string_view color_of(const std::vector<Segment>& bar, std::size_t place) {
+  const std::string& name = bar[place].name;
+  const bool is_blank = name == "idle" || name == "asleep" || name == "unknown";
+  return is_blank ? "#999" : colors.at(place % colors.size());
+}
+
+std::string stacked_bar(const std::vector<Segment>& bar, Point corner, Point size) {
+  constexpr double room_for_label = 32;
+  double whole = 0;
+  for (const Segment& segment : bar) whole += segment.amount;
+  if (whole <= 0) return text({corner.x, corner.y + size.y / 2 + 4}, "", "not measured");
+  std::string svg;
+  for (std::size_t place = 0; place < bar.size(); ++place) {
+    const double share = bar[place].amount / whole;
+    const double width = size.x * share;
+    svg += box(corner, {width, size.y}, color_of(bar, place));
+    if (width >= room_for_label) {
+      svg += text({corner.x + width / 2, corner.y + size.y / 2 + 4},
+                  "text-anchor='middle' fill='#fff' font-size='11'",
+                  fmt::format("{:.0f}%", 100 * share));
+    }
+    corner.x += width;
+  }
+  return svg;
+}
+
+// Two names to a line.
+std::string legend(const std::vector<Segment>& bar, Point corner, double width) {
+  std::string svg;
+  Point at = corner;
+  for (std::size_t place = 0; place < bar.size(); ++place) {
+    svg +=
+        box(at, {10, 10}, color_of(bar, place)) + text({at.x + 14, at.y + 9}, "", bar[place].name);
+    at = place % 2 == 0 ? Point{at.x + width / 2, at.y} : Point{corner.x, at.y + 16};
+  }
+  return svg;
+}
+
 }  // namespace
+
+std::string to_svg(const BarPlot& plot) {
+  constexpr double width = 1000;
+  constexpr double margin = 16;
+  constexpr double left = 310;
+  constexpr double top = 112;
+  constexpr double row_height = 38;
+  const double column_width = (width - left) / static_cast<double>(plot.columns.size());
+  const auto y_of = [&](std::size_t row) { return top + row_height * static_cast<double>(row); };
+  std::string svg = opening(plot.title, margin, {width, y_of(plot.rows.size()) + 4});
+  for (std::size_t row = 0; row < plot.rows.size(); ++row) {
+    svg += text({margin, y_of(row) + 11}, "font-weight='bold'", plot.rows[row].name);
+    svg += text({margin, y_of(row) + 25}, "font-size='11'", plot.rows[row].remark);
+  }
+  for (std::size_t column = 0; column < plot.columns.size(); ++column) {
+    const double x = left + column_width * static_cast<double>(column);
+    svg += text({x, 46}, "font-weight='bold'", plot.columns[column]);
+    std::string key;
+    for (std::size_t row = 0; row < plot.rows.size(); ++row) {
+      const auto& bar = plot.rows[row].bars.at(column);
+      if (key.empty()) key = legend(bar, {x, 56}, column_width - margin);
+      svg += stacked_bar(bar, {x, y_of(row)}, {column_width - margin, 26});
+    }
+    svg += key;
+  }
+  return svg + "</svg>\n";
+}
 
 std::string to_svg(const Plot& plot) {
   Point largest;
@@ -70,12 +150,7 @@ std::string to_svg(const Plot& plot) {
   const Axis across{largest.x, left, right};
   const Axis up{largest.y, bottom, top};
 
-  std::string svg = fmt::format(
-      "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 {0} {1}' width='{0}' role='img' "
-      "font-family='sans-serif' font-size='12' fill='#333'>\n<title>{2}</title>\n"
-      "<rect width='{0}' height='{1}' fill='#fff'/>\n",
-      plot.width, plot.height, escape_markup(plot.title));
-  svg += text({left, 20}, "font-size='14' font-weight='bold'", plot.title);
+  std::string svg = opening(plot.title, left, {plot.width, plot.height});
   svg += text({(left + right) / 2, plot.height - 8}, "text-anchor='middle'", plot.x_label);
   for (const double tick : up.ticks()) {
     svg += line({{left, up.pixel(tick)}, {right, up.pixel(tick)}}, "stroke='#e3e3e3'");

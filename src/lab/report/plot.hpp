@@ -25,7 +25,26 @@ struct Plot {
   double height = 300;
 };
 
+struct Segment {
+  std::string name;
+  double amount = 0;
+};
+
+// Bars that each show the parts of a whole. Those of one column have the same parts, or none.
+struct BarPlot {
+  struct Row {
+    std::string name;
+    std::string remark;
+    std::vector<std::vector<Segment>> bars;  // by column
+  };
+
+  std::string title;
+  std::vector<std::string> columns;
+  std::vector<Row> rows;
+};
+
 std::string to_svg(const Plot& plot);
+std::string to_svg(const BarPlot& plot);
 std::string escape_markup(std::string_view text);
 
 }  // namespace kestrel::lab

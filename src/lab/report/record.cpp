@@ -13,10 +13,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings::Entry, count, examples)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Findings, entries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Harm, routers, router_seconds, longest_gap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SessionChange, at, router, neighbor, state, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Counters, values)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadCurve, times, totals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLoad, host, cores, curve)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RouterLoad, host, sessions, curve)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stretch, from, to)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LeastWork, route_changes, prefixes, sends)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Episode, step, label, started, checked, finishes, detection,
                                    updates, prefixes_sent, fewest_updates, cpu_seconds,
                                    cpu_until_clean, harm, last_resort_withdrawals, false_suspicions,
-                                   last_router, awaited)
+                                   last_router, awaited, loads, last_load, holds, least_work,
+                                   lacked_link)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Check, step, routers_expected, routers, routes, convergence,
                                    duration, probes, delivered, longest_outage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, at, updates, changes, memory)
@@ -43,6 +50,11 @@ nlohmann::json with_later_fields(nlohmann::json record) {
     episode.emplace("false_suspicions", 0);
     episode.emplace("last_router", "");
     episode.emplace("awaited", SessionChange{});
+    episode.emplace("lacked_link", 0);
+    episode.emplace("last_load", RouterLoad{});
+    for (const char* list : {"loads", "holds", "least_work"}) {
+      episode.emplace(list, nlohmann::json::array());
+    }
   }
   return record;
 }
@@ -53,6 +65,13 @@ Harm& Harm::operator+=(const Harm& more) {
   routers += more.routers;
   router_seconds += more.router_seconds;
   longest_gap = std::max(longest_gap, more.longest_gap);
+  return *this;
+}
+
+LeastWork& LeastWork::operator+=(const LeastWork& more) {
+  route_changes += more.route_changes;
+  prefixes += more.prefixes;
+  sends = std::max(sends, more.sends);
   return *this;
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "lab/check/findings.hpp"
+#include "lab/report/load.hpp"
 #include "lab/support/wall_clock.hpp"
 
 // What a run saw. With several hosts each keeps a record of its own routers, and they are merged.
@@ -29,6 +30,16 @@ struct SessionChange {
   std::string reason;
 };
 
+// What any BGP must do to get from one stable state to the next.
+struct LeastWork {
+  std::uint64_t route_changes = 0;
+  std::uint64_t prefixes = 0;  // announced or withdrawn, on all sessions
+  std::uint64_t sends = 0;     // the session ends that carry any of those
+
+  // For other prefixes, which the same sends may carry.
+  LeastWork& operator+=(const LeastWork& more);
+};
+
 // The cold start, or an event and what followed it up to the next check or fault.
 struct Episode {
   std::size_t step = 0;  // the same on every host; 0 for the cold start
@@ -48,6 +59,13 @@ struct Episode {
   Harm harm;
   std::uint64_t last_resort_withdrawals = 0;
   std::uint64_t false_suspicions = 0;
+  // For at least so many seconds, a router that went on to change routes lacked a link that it then
+  // got. A suspect link returns without any change of its session, so only polls can tell.
+  double lacked_link = 0;
+  std::vector<HostLoad> loads;  // one for each record merged
+  RouterLoad last_load;
+  std::vector<Stretch> holds;                   // in which some daemon slept with work pending
+  std::map<std::size_t, LeastWork> least_work;  // by host, which each count a share of the prefixes
 
   [[nodiscard]] double clean() const;
 };

@@ -13,6 +13,8 @@ std::string json_report(const Record& record);
 std::string html_report(const Record& record);
 // The plot of routers still wrong against time, for the first few faults.
 std::string svg_report(const Record& record);
+// The plot of where each event's time went.
+std::string time_plot(const Record& record);
 
 // What all forms of the report share.
 
@@ -28,6 +30,13 @@ using Table = std::vector<std::vector<std::string>>;
 Table episode_table(const Record& record);
 // Who was last in each episode, and what for. The first row is the heading.
 Table last_router_table(const Record& record);
+struct TitledTable {
+  std::string title;
+  Table table;  // the first row is the heading
+  std::vector<std::string> notes;
+};
+// Where each event's time went.
+std::vector<TitledTable> time_tables(const Record& record);
 // Rows of a name and a value.
 Table figure_table(const Record& record);
 std::string describe_exchange(const Record& record);

@@ -92,6 +92,8 @@ Table last_router_table(const Record& record) {
       after = fmt::format("{}'s session with {} was {} at {:.3f} s", change.router, change.neighbor,
                           change.state, change.at);
       if (!change.reason.empty()) after += fmt::format(": {:?}", change.reason);
+    } else if (episode.lacked_link > 0) {
+      after = fmt::format("a link was still out of use at {:.3f} s", episode.lacked_link);
     }
     table.push_back({episode.label, episode.last_router, after});
   }

@@ -21,6 +21,16 @@ std::string layout(const Table& table) {
   return text;
 }
 
+std::string time_text(const Record& record) {
+  std::string text;
+  for (const auto& [title, table, notes] : time_tables(record)) {
+    text += fmt::format("{}:\n{}", title, layout(table));
+    for (const std::string& note : notes) text += fmt::format("  {}\n", note);
+    text += '\n';
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string text_report(const Record& record) {
@@ -30,9 +40,9 @@ std::string text_report(const Record& record) {
         {fmt::format("{}. {}", verdict.promise, verdict.title), std::string{verdict.outcome}});
   }
   std::string text =
-      fmt::format("\n{}: {}\n\n{}\n{}\n{}\n{}\n", record.scenario, describe_exchange(record),
+      fmt::format("\n{}: {}\n\n{}\n{}\n{}{}\n{}\n", record.scenario, describe_exchange(record),
                   layout(episode_table(record)), layout(last_router_table(record)),
-                  layout(figure_table(record)), layout(promises));
+                  time_text(record), layout(figure_table(record)), layout(promises));
   for (const auto& [flaw, entry] : record.findings.entries) {
     text += fmt::format("  {}: {}\n    {}\n", meaning_of(flaw).name, format_count(entry.count),
                         fmt::join(entry.examples, "\n    "));

@@ -90,6 +90,10 @@ void Monitor::advance(RouterIndex router) {
   }
   const Status before = daemon.view.status;
   if (daemon.purpose == Purpose::status) {
+    if (!before.settled && !daemon.incoming.settled) {
+      spells_.push_back({router, daemon.view.asked, daemon.call_began,
+                         std::max(before.suspect, daemon.incoming.suspect)});
+    }
     accept_status(daemon);
     if (daemon.owes_reload) reload(router);
   } else if (daemon.purpose == Purpose::tracking) {
@@ -137,6 +141,9 @@ void Monitor::accept_status(Daemon& daemon) {
   if (view.asked == 0 || now.changes != before.changes || now.updates_sent != before.updates_sent) {
     view.active = unix_now();
     view.has_settled = false;
+  }
+  if (now.established + before.suspect > before.established + now.suspect) {
+    view.lacked_link = view.asked;
   }
   const auto growth = [](std::uint64_t from, std::uint64_t to) { return to - std::min(from, to); };
   totals_.changes += growth(before.changes, now.changes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "lab/routers/fleet.hpp"
 #include "shell/io/event_loop.hpp"
@@ -16,6 +17,7 @@ class Monitor {
     UnixTime asked = 0;        // when the question behind `status` was put; 0 before the first
     UnixTime active = 0;       // when it was last seen to have changed or sent something
     bool has_settled = false;  // since then
+    UnixTime lacked_link = 0;  // the last question before it had more links in use
   };
   struct Totals {
     std::uint64_t changes = 0;
@@ -23,6 +25,13 @@ class Monitor {
     std::uint64_t prefixes_sent = 0;
     std::uint64_t last_resort_withdrawals = 0;
     double latest_keepalive_ms = 0;
+  };
+  // The time between two answers in a row that a daemon has work pending.
+  struct Spell {
+    RouterIndex router = 0;
+    UnixTime from = 0;
+    UnixTime to = 0;
+    std::size_t suspect = 0;  // links, at most
   };
 
   Monitor(EventLoop& loop, const Fleet& fleet);
@@ -46,6 +55,8 @@ class Monitor {
 
   [[nodiscard]] const View& view(RouterIndex router) const { return daemons_[router].view; }
   [[nodiscard]] const Totals& totals() const { return totals_; }
+  // Those since the last call.
+  std::vector<Spell> take_spells() { return std::exchange(spells_, {}); }
 
  private:
   enum class Purpose : std::uint8_t { status, tracking, reload };
@@ -74,6 +85,7 @@ class Monitor {
   const Fleet& fleet_;
   std::deque<Daemon> daemons_;
   Totals totals_;
+  std::vector<Spell> spells_;
   bool tracking_ = false;
   UnixTime hurried_ = 0;
   UnixTime hushed_until_ = 0;

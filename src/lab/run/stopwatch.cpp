@@ -33,6 +33,8 @@ void Stopwatch::open(std::size_t step, std::string label, bool ignores_churn) {
   cpu_before_ = exchange_.cpu_seconds();
   cpu_samples_.clear();
   timer_.set(Clock::now());
+  exchange_.monitor().take_spells();
+  load_meter_.begin();
 }
 
 void Stopwatch::sample_cpu() {
@@ -64,6 +66,7 @@ void Stopwatch::started(UnixTime at, const Sessions& lost) {
 
 void Stopwatch::extend(UnixTime at) {
   started(at, {});
+  load_meter_.begin();
   episode_->label = "the last of several changes";
   episode_->fewest_updates = 0;
 }
@@ -91,11 +94,25 @@ void Stopwatch::time_sessions(RouterIndex router, UnixTime last_change,
   }
 }
 
+// Work is also pending behind a slow link, and while a link that has returned is still suspect.
+std::vector<Monitor::Spell> Stopwatch::take_possible_holds() {
+  const Conditions& conditions = exchange_.conditions();
+  std::vector<Monitor::Spell> spells = exchange_.monitor().take_spells();
+  std::erase_if(spells, [&](const Monitor::Spell& spell) {
+    const auto lost = std::ranges::count_if(
+        exchange_.scenario().routers[spell.router].links,
+        [&](const Link& link) { return !conditions.is_usable(link.session); });
+    return !conditions.rate_limits().empty() || std::cmp_greater(spell.suspect, lost);
+  });
+  return spells;
+}
+
 Episode Stopwatch::close_at_check(const SessionStatuses& sessions) {
   Episode episode = *std::exchange(episode_, std::nullopt);
   episode.checked = true;
   const Monitor& monitor = exchange_.monitor();
   UnixTime latest = episode.started;
+  std::optional<RouterIndex> last_router;
   for (const RouterIndex router : exchange_.fleet().present()) {
     const Monitor::View& view = monitor.view(router);
     const UnixTime last =
@@ -104,10 +121,15 @@ Episode Stopwatch::close_at_check(const SessionStatuses& sessions) {
       episode.finishes.push_back(static_cast<float>(last - episode.started));
     if (last >= latest) {
       latest = last;
+      last_router = router;
       episode.last_router = exchange_.scenario().routers[router].name;
+    }
+    if (view.lacked_link <= last) {
+      episode.lacked_link = std::max(episode.lacked_link, view.lacked_link - episode.started);
     }
     time_sessions(router, last, sessions, episode);
   }
+  load_meter_.end(episode, last_router, take_possible_holds());
   episode.updates = monitor.totals().updates_sent - totals_before_.updates_sent;
   episode.prefixes_sent = monitor.totals().prefixes_sent - totals_before_.prefixes_sent;
   episode.last_resort_withdrawals =

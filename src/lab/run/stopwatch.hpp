@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/run/load_meter.hpp"
 #include "lab/run/session_audit.hpp"
 
 namespace kestrel::lab {
@@ -8,7 +9,9 @@ namespace kestrel::lab {
 class Stopwatch {
  public:
   explicit Stopwatch(Exchange& exchange)
-      : exchange_{exchange}, timer_{exchange.loop(), [this] { sample_cpu(); }} {}
+      : exchange_{exchange},
+        timer_{exchange.loop(), [this] { sample_cpu(); }},
+        load_meter_{exchange.loop(), exchange.fleet()} {}
 
   // Call before the step is played, and started() after.
   void open(std::size_t step, std::string label, bool ignores_churn);
@@ -23,11 +26,13 @@ class Stopwatch {
 
  private:
   void sample_cpu();
+  std::vector<Monitor::Spell> take_possible_holds();
   void time_sessions(RouterIndex router, UnixTime last_change, const SessionStatuses& sessions,
                      Episode& episode) const;
 
   Exchange& exchange_;
   EventLoop::Timer timer_;
+  LoadMeter load_meter_;
   std::map<UnixTime, double> cpu_samples_;  // since the episode was opened
   std::optional<Episode> episode_;
   bool ignores_churn_ = false;

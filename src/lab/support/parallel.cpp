@@ -12,11 +12,17 @@
 
 namespace kestrel::lab {
 
-unsigned usable_cores() {
+std::vector<unsigned> core_numbers() {
   cpu_set_t cores;
   checked(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
-  return static_cast<unsigned>(CPU_COUNT(&cores));
+  std::vector<unsigned> numbers;
+  for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores)) numbers.push_back(core);
+  }
+  return numbers;
 }
+
+unsigned usable_cores() { return static_cast<unsigned>(core_numbers().size()); }
 
 void parallel_for(std::size_t count, const std::function<void(std::size_t)>& task,
                   unsigned threads) {

@@ -2,9 +2,12 @@
 
 #include <cstddef>
 #include <functional>
+#include <vector>
 
 namespace kestrel::lab {
 
+// Of the cores that the lab may use.
+std::vector<unsigned> core_numbers();
 unsigned usable_cores();
 
 // Calls `task` with each index below `count`, on several threads. Rethrows the first exception.
