@@ -2,6 +2,7 @@
 
 #include "lab/report/report.hpp"
 #include "lab/run/harm.hpp"
+#include "lab/run/least_work.hpp"
 #include "lab/support/refusal.hpp"
 
 namespace kestrel::lab {
@@ -58,6 +59,8 @@ Record Player::play() {
     zero_ = options_.by_the_clock() ? zero_ + options_.check_window : unix_now() - step.at();
   }
   update_record();
+  exchange_.meanwhile([&] { count_least_work(exchange_.scenario(), steps_, record_); });
+  store_record();
   // Other hosts may still be checking, and would see our routers vanish.
   if (options_.by_the_clock()) wait_until(zero_ + (steps_.empty() ? 0 : steps_.back().at()));
   return record_;
@@ -246,6 +249,10 @@ void Player::update_record() {
   record_.cpu_seconds = exchange_.cpu_seconds();
   record_.bytes_between_hosts = exchange_.network().bytes_from_other_hosts();
   exchange_.meter().write_to(record_);
+  store_record();
+}
+
+void Player::store_record() const {
   if (options_.record_folder.empty()) return;
   std::filesystem::create_directories(options_.record_folder);
   save_record(record_, options_.record_folder /

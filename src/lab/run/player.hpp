@@ -25,6 +25,7 @@ class Player {
   bool wait(const std::function<bool()>& done, UnixTime deadline);
   void wait_until(UnixTime time);
   void update_record();
+  void store_record() const;
   void say(std::string_view text);
   void show_progress();
 
