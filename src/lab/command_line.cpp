@@ -51,6 +51,15 @@ void describe(CLI::App& command, Recipe& recipe) {
       ->transform(one_of<Shape>(
           {{"tiered", Shape::tiered}, {"dense", Shape::dense}, {"chain", Shape::chain}}))
       ->default_str("tiered");
+  auto* graph = command
+                    .add_option("--as-rel", recipe.as_graph,
+                                "A file of AS relationships, with one router for each AS")
+                    ->check(CLI::ExistingFile)
+                    ->excludes("--routers", "--members", "--shape");
+  command.add_option("--largest", recipe.largest, "Only the ASes with the largest customer cones")
+      ->check(CLI::Range(std::size_t{2}, max_routers))
+      ->default_str("")
+      ->needs(graph);
   command.add_option("--prefixes", recipe.prefixes)->check(CLI::Range(1, 3'000'000));
   command
       .add_option("--set-size", recipe.set_size, "Prefixes that share their attributes, on average")
@@ -97,6 +106,7 @@ void describe(CLI::App& command, ReportOptions& options) {
   command.add_flag("--json", options.json, "Print the report as one line of JSON");
   command.add_option("--html", options.html, "Also write the report as a page with plots");
   command.add_option("--svg", options.svg, "Also write the plot of routers still wrong");
+  command.add_option("--time-svg", options.time_svg, "Also write the plot of where the time goes");
 }
 
 void describe(CLI::App& command, RunOptions& options) {

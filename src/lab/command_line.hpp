@@ -11,6 +11,7 @@ struct ReportOptions {
   bool json = false;
   std::filesystem::path html;
   std::filesystem::path svg;
+  std::filesystem::path time_svg;
 };
 
 // Each adds to `command` the options that fill in its second argument.
