@@ -21,6 +21,7 @@ ExitCode report(const Record& record, const ReportOptions& options) {
   std::fflush(stdout);
   if (!options.html.empty()) write_file(options.html, html_report(record));
   if (!options.svg.empty()) write_file(options.svg, svg_report(record));
+  if (!options.time_svg.empty()) write_file(options.time_svg, time_plot(record));
   return record.passed() ? passed : failed;
 }
 
