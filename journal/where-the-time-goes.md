@@ -1,0 +1,118 @@
+# Where the time goes, at e0211dd8
+
+**On one crowded machine the daemons compute, and on many machines they mostly wait.** On one machine, the large events take 5 to 15 times their limit, with nearly every core busy and a short tail. So each daemon needs less to do.
+
+Two sources are kept apart here. *The study* sampled `/proc` with a script beside the lab. *The lab's runs* were made later, with the measurement that is now [part of the lab](../src/lab/README.md#where-the-time-goes). All ran e0211dd8's daemon.
+
+```sh
+kestrel-lab generate mesh --seed 7107 --routers 2400 --members 600 --prefixes 900000 \
+    --set-size 6.5 --heavy-tail --ipv6 0.2 --multi-origin 0.02 --churn 10 --churn-seconds 4 \
+    --cut small,carrier,large,partition --brief
+kestrel-lab run mesh --kestreld OLD/kestreld --time-svg time.svg
+```
+
+## How the limits are counted
+
+They are estimates, and not measurements. The study allowed a daemon 40 ms for a cold start: 2.9 MiB of information received, hashed and sent, a cold cache line for each prefix, and the empty daemon.
+It allowed 1 ms for a member's cut or return, and 5 ms for a partition or heal, and spread that over all cores. It added 0.4 s for detection, and 0.06 s for three crossings between two sites.
+
+The lab counts the routes that must change and the session ends that must send, from the two stable states. It charges the study's unit costs: 10 ns for a route, 44 ns in a cold start, and 20 µs for a send.
+It adds nothing for detection, which is Kestrel's choice and not the hardware's.
+
+## 2,400 daemons on one machine of 32 cores
+
+### The lab's runs
+
+Cells are medians of three runs, and every run kept the promises in under 47 GiB. Shares are percentages up to the 90%, and no time went to disks or the hypervisor. The kernel's share includes sending.
+Prefixes are in millions, announced or withdrawn, and those sent include churn.
+
+| event | limit, s | half | 90% | last (range) | CPU-s | cores: computing / kernel / idle | a daemon runs / waits for a core / sleeps | turns | prefixes sent / fewest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 2.98 | 15.6 | 15.8 | 16.1 (15.8–16.9) | 494 | 78/21/1 | 1/91/7 | 255 | 8,039 / 4,455 |
+| small member's cut | 0.013 | 0.46 | 0.52 | 0.65 (0.59–0.70) | 13 | 34/26/40 | 1/41/58 | 48 | 63 / 46 |
+| its return | 0.013 | 0.82 | 0.88 | 0.99 (0.71–1.13) | 8 | 14/13/73 | 0/13/86 | 28 | 134 / 48 |
+| carrier's cut | 0.069 | 0.66 | 0.79 | 0.90 (0.86–1.34) | 21 | 52/23/25 | 1/51/48 | 52 | 619 / 427 |
+| its return | 0.068 | 1.04 | 1.14 | 1.43 (1.27–2.40) | 26 | 39/15/46 | 1/21/79 | 92 | 883 / 517 |
+| large member's cut | 0.074 | 0.71 | 0.81 | 1.00 (0.92–1.08) | 21 | 51/24/25 | 1/59/40 | 55 | 443 / 428 |
+| its return | 0.073 | 0.50 | 0.58 | 0.63 (0.60–0.88) | 13 | 49/21/30 | 1/48/51 | 31 | 1,247 / 430 |
+| partition | 0.42 | 3.63 | 3.87 | 4.23 (4.02–4.46) | 117 | 72/24/5 | 1/71/27 | 227 | 3,318 / 2,365 |
+| heal | 0.42 | 6.04 | 6.10 | 6.43 (6.18–8.12) | 190 | 71/27/1 | 1/89/10 | 351 | 6,076 / 3,018 |
+
+Three more runs, on a slower host, had the final rule for what the last router waited for. These are the seconds of the one that lost least to its hypervisor.
+
+| event | last | detection | redial | hold | a core | own work | unknown |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 19.01 | 0 | 0.32 | 0 | 17.69 | 0.21 | 0.79 |
+| small member's cut | 0.72 | 0.40 | 0 | 0 | 0.19 | 0.01 | 0.12 |
+| its return | 0.83 | 0 | 0.53 | 0 | 0.18 | 0 | 0.12 |
+| carrier's cut | 1.17 | 0.47 | 0 | 0 | 0.33 | 0.01 | 0.35 |
+| its return | 1.11 | 0 | 0.39 | 0 | 0.52 | 0.01 | 0.19 |
+| large member's cut | 1.31 | 0.42 | 0 | 0 | 0.47 | 0.01 | 0.41 |
+| its return | 1.34 | 0 | 0.41 | 0 | 0.39 | 0.01 | 0.53 |
+| partition | 4.82 | 1.58 | 0 | 0.42 | 2.77 | 0.05 | 0 |
+| heal | 6.93 | 0 | 0.05 | 0 | 6.29 | 0.10 | 0.49 |
+
+The last router did 0.4 to 3.4 times the mean work, but never ran for more than 0.23 s. It was last because it waited for others.
+The unknown tails of the cuts may be holds. The lab asks a crowd nothing for 1.5 s after a fault, so it cannot see them.
+
+### The study
+
+Medians of three runs. Its cores are computing / kernel / idle / stolen, and the column c543695c is that commit's last router.
+
+| event | limit, s | half | 90% | last (range) | c543695c | CPU-s | cores | a daemon runs / waits for a core / sleeps | turns |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 3.0 | 15.9 | 16.0 | 16.1 (15.3–16.5) | 21.1 | 499 | 79/20/1/0 | 1/90/8 | 230 |
+| small member's cut | 0.5 | 0.50 | 0.56 | 0.68 (0.68–0.68) | 1.02 | 12 | 30/24/46/0 | 1/28/71 | 33 |
+| its return | 0.1 | 1.01 | 1.07 | 1.15 (1.00–2.03) | 1.97 | 9 | 12/11/77/0 | 0/7/92 | 22 |
+| carrier's cut | 0.5 | 0.64 | 0.78 | 0.95 (0.94–0.95) | 2.40 | 21 | 52/22/26/0 | 1/47/52 | 45 |
+| its return | 0.1 | 1.62 | 2.14 | 3.04 (2.13–3.07) | 2.02 | 40 | 39/20/41/0 | 1/24/76 | 136 |
+| large member's cut | 0.5 | 0.72 | 0.81 | 1.05 (0.98–1.76) | 2.39 | 22 | 51/23/26/0 | 1/55/44 | 41 |
+| its return | 0.1 | 1.27 | 1.34 | 1.42 (0.49–2.22) | 1.40 | 14 | 21/9/70/0 | 0/15/85 | 29 |
+| partition | 0.8 | 3.54 | 3.73 | 3.93 (3.86–4.09) | 13.1 | 114 | 72/24/5/0 | 1/71/28 | 203 |
+| heal | 0.4 | 5.84 | 5.88 | 6.41 (6.16–6.63) | 7.96 | 185 | 73/26/1/0 | 1/88/11 | 299 |
+
+### Where they disagree
+
+- The cold start, the cuts, the partition and the heal agree within 8% in their last times. Their shares of the cores agree within 6 points.
+- **Returns do not repeat.** The carrier's took 1.43 s against the study's 3.04, and the large member's 0.63 against 1.42. The ranges overlap, and a return depends on when the last redial happens to come.
+- The lab counts up to 45% more turns in the cuts, and 11 to 17% more in the large events. The cause was not traced.
+- **A partition's last link is detected after 1.6 to 1.8 s,** where the study's limit assumes 0.4 s. The cores are saturated by then.
+- The study's 1 ms is too much for a small member, which needs 0.2 ms of each daemon.
+
+## Many machines: the study's figures only
+
+These were not repeated. The lab's merging of hosts is tested on one machine only. The machines have 2 cores and 8 GiB, in two sites with a round trip of 40 ms.
+
+The same 2,400 daemons ran on 100 machines once with 0.1% loss, and once without, which is in brackets. Both runs kept the promises.
+
+| event | limit, s | half | 90% | last | last detection | CPU-s | cores | turns |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 0.6 | 7.7 | 8.7 | 9.3 (7.3) | | 766 | 29/40/23/9 | 2,555 |
+| small member's cut | 0.5 | 1.05 | 1.17 | 1.53 (2.60) | 0.43 (**2.43**) | 28 | 8/21/66/5 | 197 |
+| carrier's cut | 0.5 | 2.64 | 2.73 | 2.97 (2.97) | **2.67 (2.74)** | 72 | 10/19/64/6 | 431 |
+| its return | 0.1 | 1.24 | 1.31 | 1.75 (1.57) | | 32 | 9/17/66/8 | 154 |
+| large member's cut | 0.5 | 1.26 | 1.37 | 1.74 (1.57) | 0.52 (0.49) | 57 | 15/29/47/9 | 406 |
+| partition | 0.6 | 4.59 | 4.75 | 5.13 (5.18) | **3.01 (2.94)** | 309 | 25/32/32/11 | 1,679 |
+| heal | 0.2 | 2.14 | 2.44 | 2.90 (2.70) | | 193 | 33/35/24/8 | 918 |
+
+In five of eight cuts, the mesh waited 2.4 to 3.0 s for its last link, which is the detection time of a resting BFD. A daemon took up to ten times as many turns as on one machine.
+
+10,000 daemons in 2,500 members, with seed 7110, ran once on 50 machines with loss. **That run broke promises 2 and 3.** Its limits leave out the cost of four times as many origins.
+
+| event | limit, s | half | 90% | last | ms for a daemon | messages for a daemon | cores | turns |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 4 | 133 | 136 | 137 | 644 | 42,000 | 35/47/8/11 | 4,241 |
+| carrier's cut | 0.6 | 9.6 | 11.3 | 12.4 | 42 | 1,900 | 27/48/12/13 | 456 |
+| its return | 0.2 | 10.2 | 11.7 | 30.0 | 41 | 1,700 | 24/46/19/11 | 393 |
+| partition | 1 | 26.8 | 29.6 | 39.2 | 167 | 27,000 | 41/39/10/10 | 943 |
+| heal | 0.6 | 67.5 | 70.3 | over 70 | 324 | 39,000 | 44/39/7/11 | 2,149 |
+
+## Building the measurement
+
+- **The kernel's counters, and not the daemon's.** A counter of holds would be exact, but older releases and BIRD have none, and the point is to compare them.
+- **Records keep curves,** since a host cannot know when 90% of the whole exchange was done.
+- **A wrong guess: that measuring slows a heal.** In three runs in turn, the old lab's heals took 4.6 to 5.0 s, and the new lab's 6.2 to 8.1. A second series had two such heals in each run, and gave 5.6 to 8.8 s and 4.8 to 7.3.
+  So heals vary that much by themselves. Over both series, the cold start's median was 19.5 s with the old lab and 18.0 with the new, and the first partition's 4.5 and 4.3. Whole runs take 7 to 9 s longer, mostly after the last check, where the least work is counted. 10,000 daemons were not tried.
+- **A long queue is no evidence of waiting for a core.** The first rule blamed the cores for 1.75 s of a return in which they were 56% idle, probably because each churned prefix wakes every daemon at once. The rule now also needs busy cores.
+- **A suspect link returns without a change of its session.** At first, most of such a return was unknown. The lab's polls now give a lower bound.
+- **Counting the least work needs both states solved again.** Doing that at each check would have changed how long a cut lasts, so it waits for the end of the run.
