@@ -75,7 +75,7 @@ CatalogFetcher::Outcome CatalogFetcher::name(Slot source, const Record& record,
   under_way.namers.push_back(namer);
   if (under_way.namers.size() == 1) {
     ask_next(under_way, now);
-    table_.prefixes.expect(entries_to_come_ += record.name.size);
+    table_.prefixes.expect(entries_to_come_ += record.name.size, table_.budget.spare());
   }
   next_look_ = std::min(next_look_, now + look_interval);
   return {};

@@ -33,6 +33,8 @@ class Budget {
   }
   // Unused things should then be freed at once.
   [[nodiscard]] bool is_short() const { return is_short_; }
+  // What may be taken at once, ahead of its need.
+  [[nodiscard]] std::size_t spare() const { return is_short_ ? 0 : left_ / 4; }
   [[nodiscard]] std::size_t owed() const { return std::reduce(debts_.begin(), debts_.end()); }
   // What is left if all reserves are counted too. A debt that is tiny beside that is never refused.
   // Call before settle().

@@ -32,7 +32,7 @@ TEST(PrefixIndex, TakesCatalogsWithTheirLabelsAndReportsEachRepeat) {
       Buffer bytes;
       write_body(entries, bytes);
       std::fill_n(bytes.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
-      index.expect(dice.bits() % 100'000);
+      index.expect(dice.bits() % 100'000, dice.one_in(4) ? 0 : SIZE_MAX);
       std::vector<PrefixIndex::Repeat> repeats;
       const auto pages = index.insert_pinned(read_body(bytes.bytes()).value(), repeats);
 
