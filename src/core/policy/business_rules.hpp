@@ -29,6 +29,11 @@ constexpr LargeCommunity discard_tag(Asn own) { return {std::to_underlying(own),
 // end in a neighbor's AS, and none has this number (RFC 7300).
 constexpr LargeCommunity linger_tag(Asn own) { return {std::to_underlying(own), 1, 4294967295}; }
 
+// A looking glass takes OUR_ASN:1101:N for our reason to reject a route.
+constexpr bool is_reason(LargeCommunity community, Asn own) {
+  return Asn{community.global} == own && community.first == 1101;
+}
+
 inline bool has_tag(const Attributes& attributes, LargeCommunity tag) {
   return std::ranges::binary_search(attributes.large_communities, tag);
 }
