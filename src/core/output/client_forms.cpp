@@ -19,8 +19,7 @@ ClientForms::ScreenMask ClientForms::bit_for_screen(std::uint64_t identity) {
 }
 
 std::size_t ClientForms::number_of_dialect(ExportProfile profile) {
-  profile.filter = nullptr;
-  profile.roas = nullptr;
+  profile = profile.without_rules();
   const auto is_alike = [&](const ExportProfile& known) { return known.encodes_like(profile); };
   const std::size_t index = std::ranges::find_if(dialects_, is_alike) - dialects_.begin();
   if (index == dialects_.size()) dialects_.push_back(std::move(profile));

@@ -138,19 +138,16 @@ SlotMask ClientRoutes::indifferent(RowId row, OfferId before, OfferId after, Slo
   return clients;
 }
 
-std::vector<ClientRoutes::Difference> ClientRoutes::differences_from(
-    ClientRules& before, RowId row, std::span<const PrefixGroup> all, SlotMask clients) {
-  std::vector<Difference> found;
+Differences ClientRoutes::differences_from(ClientRules& before, RowId row,
+                                           std::span<const PrefixGroup> all, SlotMask clients) {
+  Differences found;
   const auto compare = [&](const Share& old, const Share& share) {
     const SlotMask those = old.clients & share.clients;
     const PrefixMask prefixes = old.ids.prefixes & share.ids.prefixes;
     if (those == 0 || prefixes == 0 ||
         (old.source == share.source && forms_.are_alike(old.form, share.form)))
       return;
-    const auto known = std::ranges::find(found, those, &Difference::clients);
-    Difference& difference = known == found.end() ? found.emplace_back(those) : *known;
-    difference.ids.push_back({share.ids.page, prefixes});
-    difference.count += count_bits(prefixes);
+    add_difference(found, those, {share.ids.page, prefixes});
   };
   ranking_.clear();
   const std::size_t first = table_.output->standing(row) == Standing::failing ? 1 : 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/output/client_menus.hpp"
+#include "core/output/differences.hpp"
 
 namespace kestrel {
 
@@ -16,12 +17,6 @@ class ClientRoutes {
     ClientForms::Id form = ClientForms::Id::none;  // for no route
     Slot source = local_slot;
     Bytes nlri;  // if it is at hand
-  };
-  // Prefixes for which some clients should hold something else than before.
-  struct Difference {
-    SlotMask clients = 0;
-    std::vector<PrefixGroup> ids;
-    unsigned count = 0;
   };
 
   ClientRoutes(const Table& table, const Recipients& bank, ClientForms& forms)
@@ -44,8 +39,8 @@ class ClientRoutes {
   [[nodiscard]] std::unique_ptr<ClientRules> make_rules() const {
     return std::make_unique<ClientRules>(table_, bank_, forms_);
   }
-  std::vector<Difference> differences_from(ClientRules& before, RowId row,
-                                           std::span<const PrefixGroup> all, SlotMask clients);
+  Differences differences_from(ClientRules& before, RowId row, std::span<const PrefixGroup> all,
+                               SlotMask clients);
 
  private:
   // Clients that have refused the first `rank` routes.

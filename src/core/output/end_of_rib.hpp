@@ -30,6 +30,7 @@ class EndOfRib {
     if (recipients == 0) return;
     in_transfer_ &= ~recipients;
     RowSet& rows = late_.emplace_back(recipients).rows;
+    effort::spend(end / 2);
     for (RowId row = 0; row < end; ++row) {
       if ((lacking(row) & recipients) != 0) rows.add(row);
     }

@@ -11,13 +11,10 @@ namespace {
 
 using enum Relationship;
 
-// A looking glass takes OUR_ASN:1101:N for our reason to reject a route, so no client may set it.
-// Export rules see it first, since they may reject by it.
+// No client may set one. Export rules see them first, since they may reject by them.
 void remove_reasons(Attributes& route, Asn own_asn) {
-  constexpr std::uint32_t rejection_function = 1101;
-  std::erase_if(route.large_communities, [&](LargeCommunity community) {
-    return Asn{community.global} == own_asn && community.first == rejection_function;
-  });
+  std::erase_if(route.large_communities,
+                [&](LargeCommunity community) { return is_reason(community, own_asn); });
 }
 
 std::size_t encoded_size(const std::optional<NextHop>& hop) {

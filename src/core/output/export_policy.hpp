@@ -81,6 +81,12 @@ struct ExportProfile {
   // See Filter::classify().
   [[nodiscard]] std::optional<std::uint64_t> classify(LabelParts label) const;
 
+  [[nodiscard]] ExportProfile without_rules() const {
+    ExportProfile bare = *this;
+    bare.filter = nullptr;
+    bare.roas = nullptr;
+    return bare;
+  }
   // Whether any route gives both the same bytes, but for the value of the next hop. A route whose
   // next hop is one of the two is an exception; see Recipients::for_each_kind().
   [[nodiscard]] bool encodes_like(const ExportProfile& other) const;

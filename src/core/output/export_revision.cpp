@@ -1,14 +1,13 @@
 #include "core/output/export_revision.hpp"
 
+#include "core/output/shared_rules.hpp"
+
 namespace kestrel {
 namespace {
 
-// Null stands for a refusal.
-bool are_alike(const ExportedRoute* one, const ExportedRoute* other) {
-  if (one == nullptr || other == nullptr) return one == other;
-  return one->attributes() == other->attributes() &&
-         one->has_our_next_hop() == other->has_our_next_hop();
-}
+// Running all of a bank's rules together costs less than more sieves.
+constexpr std::size_t most_sieves = 3;
+constexpr std::size_t most_sieves_for_clients = 1;
 
 }  // namespace
 
@@ -21,52 +20,49 @@ void ExportRevision::add(Outbox& outbox, unsigned position, std::optional<Export
   for (Group& group : groups_) {
     if (group.bank != bank.bank() || (group.recipients & bit(position)) == 0) continue;
     is_noted = group.generation == generation;
-    // Its sieve led to a policy that this one no longer has.
-    group.sieve = group.before && std::ranges::any_of(bank.kinds(),
-                                                      [&](SlotMask kind) {
-                                                        return (group.recipients & ~kind) == 0;
-                                                      })
-                      ? sieve_for(*group.before, after)
-                      : nullptr;
+    note_change(group, position, group.before ? &group.before->profile(position) : nullptr, after);
   }
   if (is_noted && before) return;
-  if (before && after.server) {
-    add_client(outbox, position, *before, generation);
-    return;
-  }
-  const auto is_alike = [&](const Group& group) {
-    if (group.generation != generation || group.bank != bank.bank() || group.recipients == 0 ||
-        group.old_rules)
-      return false;
-    if (!group.before || !before) return !group.before && !before;
-    return group.before->encodes_like(*before) &&
-           bank[lowest_bit(group.recipients)].profile.encodes_like(after);
-  };
-  if (const auto found = std::ranges::find_if(groups_, is_alike); found != groups_.end()) {
-    found->recipients |= bit(position);
-    return;
-  }
-  Group& group = groups_.emplace_back(generation, bank.bank(), bit(position));
+  Group& group = group_for(outbox, position, generation, before.has_value());
+  group.recipients |= bit(position);
   if (!before) return;
-  group.sieve = sieve_for(*before, after);
-  group.before = std::make_unique<ExportProfile>(std::move(*before));
+  after.server ? group.old_rules->add(position, *before) : group.before->add(position, *before);
+  note_change(group, position, &*before, after);
 }
 
-void ExportRevision::add_client(Outbox& outbox, unsigned position, const ExportProfile& before,
-                                Generation generation) {
+ExportRevision::Group& ExportRevision::group_for(Outbox& outbox, unsigned position,
+                                                 Generation generation, bool has_old_policy) {
   const Recipients& bank = outbox.recipients();
-  const auto sieve = sieve_for(before, bank[position].profile);
-  auto group = std::ranges::find_if(groups_, [&](const Group& one) {
-    return one.generation == generation && one.bank == bank.bank() && one.old_rules &&
-           (one.old_rules->clients() & bit(position)) == 0;
+  const bool is_client = (bank.clients() & bit(position)) != 0;
+  const auto found = std::ranges::find_if(groups_, [&](const Group& group) {
+    if (group.generation != generation || group.bank != bank.bank()) return false;
+    if (!has_old_policy) return !group.before && !group.old_rules;
+    return is_client ? group.old_rules && (group.old_rules->clients() & bit(position)) == 0
+                     : group.before != nullptr;
   });
-  if (group == groups_.end())
-    group = groups_.insert(group, {generation, bank.bank(), 0, nullptr,
-                                   outbox.clients()->routes().make_rules(), sieve});
-  // Running all their rules together costs less than several sieves.
-  if (group->sieve != sieve) group->sieve = nullptr;
-  group->old_rules->add(position, before);
-  group->recipients |= bit(position);
+  if (found != groups_.end()) return *found;
+  Group& group = groups_.emplace_back(generation, bank.bank());
+  if (has_old_policy && is_client) group.old_rules = outbox.clients()->routes().make_rules();
+  if (has_old_policy && !is_client) group.before = std::make_shared<SharedRules>();
+  return group;
+}
+
+// Any earlier sieve of the recipient led to a policy that it no longer has.
+void ExportRevision::note_change(Group& group, unsigned position, const ExportProfile* before,
+                                 const ExportProfile& after) {
+  for (Sifting& sifting : group.siftings) sifting.recipients &= ~bit(position);
+  std::erase_if(group.siftings, [](const Sifting& sifting) { return sifting.recipients == 0; });
+  if (before == nullptr) return;
+  if (!before->without_rules().encodes_like(after.without_rules()))
+    group.with_other_changes |= bit(position);
+  const auto sieve = group.has_too_many_edits ? nullptr : sieve_for(*before, after);
+  if (!sieve) return;
+  const auto known = std::ranges::find(group.siftings, sieve, &Sifting::sieve);
+  (known == group.siftings.end() ? group.siftings.emplace_back(sieve) : *known).recipients |=
+      bit(position);
+  group.has_too_many_edits =
+      group.siftings.size() > (group.before ? most_sieves : most_sieves_for_clients);
+  if (group.has_too_many_edits) group.siftings.clear();
 }
 
 std::shared_ptr<ExportSieve> ExportRevision::sieve_for(const ExportProfile& before,
@@ -146,72 +142,40 @@ SlotMask ExportRevision::differing(const Decision& decision, Outbox& outbox, Gro
                                    SlotMask recipients) {
   const Recipients& bank = outbox.recipients();
   const Holding holding = outbox.holdings()[decision.row];
-  const SlotMask in_question =
-      recipients & ~holding.owed &
-      ((holding.holders & outbox.audience(decision.after)) | bank.clients());
+  SlotMask in_question = recipients & ~holding.owed &
+                         ((holding.holders & outbox.audience(decision.after)) | bank.clients());
   if ((!group.before && !group.old_rules) || in_question == 0) return in_question;
-  PrefixGroup room;
-  const std::span<const PrefixGroup> ids =
-      group.sieve && (decision.before == decision.after || group.old_rules)
-          ? group.sieve->affected_in(decision.row, rows_followed_)
-          : table_.rows.members(decision.row, room);
-  if (ids.empty()) return 0;
   SlotMask found = 0;
-  if (group.old_rules) {
-    for (auto& [those, part, count] : outbox.clients()->routes().differences_from(
-             *group.old_rules, decision.row, ids, in_question)) {
-      if (count == table_.rows.size_of(decision.row)) {
-        found |= those;
-      } else {
-        parts_.push_back({group.bank, those, std::move(part)});
-      }
-    }
-    return found;
+  for (const auto& [sieve, sifted] : group.siftings) {
+    if ((sifted & in_question) == 0 || (decision.before != decision.after && group.before))
+      continue;
+    found |= compare(decision, outbox, group, sieve->affected_in(decision.row, rows_followed_),
+                     sifted & in_question);
+    in_question &= ~sifted;
   }
-  // A later change may have parted them.
-  const auto compare_for = [&](SlotMask those, const ExportProfile& after) {
-    group.before->next_hop = after.next_hop;
-    group.before->neighbor_address = after.neighbor_address;
-    if (home_of(decision.before) != home_of(decision.after) ||
-        compare(ids, decision.before, *group.before, decision.after, after) ==
-            table_.rows.size_of(decision.row)) {
-      found |= those;
-    } else if (!different_.empty()) {
-      parts_.push_back({group.bank, those, different_});
-    }
-  };
-  const SlotMask at_old_next_hop = bank.at_next_hop(table_, decision.before);
-  for (const SlotMask part : {in_question & ~at_old_next_hop, in_question & at_old_next_hop})
-    bank.for_each_kind(part, bank.at_next_hop(table_, decision.after), compare_for);
-  return found;
+  if (in_question == 0) return found;
+  PrefixGroup room;
+  return found |
+         compare(decision, outbox, group, table_.rows.members(decision.row, room), in_question);
 }
 
-unsigned ExportRevision::compare(std::span<const PrefixGroup> all, OfferId old_route,
-                                 const ExportProfile& before, OfferId route,
-                                 const ExportProfile& after) {
-  different_.clear();
-  const bool is_whole =
-      before.reads_labels() || after.reads_labels() ||
-      table_.offers[old_route].is_labelled() != table_.offers[route].is_labelled();
-  old_judge_.begin(old_route, before, is_whole);
-  judge_.begin(route, after, is_whole);
-  PrefixMask places_found = 0;
-  const auto judge_anew = [&](const ExportJudge::Outcome& old) {
-    judge_.for_each(old.places, [&](const ExportJudge::Outcome& now) {
-      if (!are_alike(old.route, now.route)) places_found |= now.places.prefixes;
-    });
-  };
-  unsigned count = 0;
-  for (const PrefixGroup ids : all) {
-    table_.for_each_place(route, ids, [&](PrefixGroup /*ids*/, PrefixGroup places) {
-      old_judge_.for_each(places, judge_anew);
-      if (places_found == 0) return;
-      count += count_bits(places_found);
-      table_.for_each_id({places.page, std::exchange(places_found, 0)},
-                         [&](PrefixGroup found) { different_.push_back(found); });
-    });
+SlotMask ExportRevision::compare(const Decision& decision, Outbox& outbox, Group& group,
+                                 std::span<const PrefixGroup> ids, SlotMask recipients) {
+  if (ids.empty()) return 0;
+  if (group.before && home_of(decision.before) != home_of(decision.after)) return recipients;
+  SlotMask found = 0;
+  for (auto& [those, part, count] :
+       group.before ? comparison_.run(outbox.recipients(), {decision.before, *group.before},
+                                      decision.after, ids, recipients, group.with_other_changes)
+                    : outbox.clients()->routes().differences_from(*group.old_rules, decision.row,
+                                                                  ids, recipients)) {
+    if (count == table_.rows.size_of(decision.row)) {
+      found |= those;
+    } else {
+      parts_.push_back({group.bank, those, std::move(part)});
+    }
   }
-  return count;
+  return found;
 }
 
 }  // namespace kestrel

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/decision/change_feed.hpp"
+#include "core/output/export_comparison.hpp"
 #include "core/output/export_sieve.hpp"
 #include "core/output/outbox.hpp"
 #include "core/table/generations.hpp"
@@ -57,24 +58,31 @@ class ExportRevision {
   [[nodiscard]] bool is_for_new_roas() const { return has_new_roas_; }
 
  private:
-  // Recipients that were of one kind before a change, and after it.
+  struct Sifting {
+    std::shared_ptr<ExportSieve> sieve;  // from the old policy to the present one
+    SlotMask recipients = 0;
+  };
+  // Those of a bank's recipients whose policies have changed together.
   struct Group {
     Generation generation = 0;
     Bank bank = 0;
     SlotMask recipients = 0;
-    std::unique_ptr<ExportProfile> before;
-    std::unique_ptr<ClientRules> old_rules;  // instead, for a route server's clients of any kinds
-    std::shared_ptr<ExportSieve> sieve;      // from that to the present policy, if there is one
+    std::shared_ptr<SharedRules> before;
+    std::unique_ptr<ClientRules> old_rules;  // instead, for a route server's clients
+    SlotMask with_other_changes = 0;         // than to their rules
+    std::vector<Sifting> siftings;
+    bool has_too_many_edits = false;  // for a sieve each
   };
 
+  Group& group_for(Outbox& outbox, unsigned position, Generation generation, bool has_old_policy);
+  void note_change(Group& group, unsigned position, const ExportProfile* before,
+                   const ExportProfile& after);
   std::shared_ptr<ExportSieve> sieve_for(const ExportProfile& before, const ExportProfile& after);
-  void add_client(Outbox& outbox, unsigned position, const ExportProfile& before,
-                  Generation generation);
   void find_in_tails(const Decision& decision, const Recipients& bank, Slot slot);
   SlotMask differing(const Decision& decision, Outbox& outbox, Group& group, SlotMask recipients);
-  // Leaves those of the prefixes that differ in `different_`, and returns how many they are.
-  unsigned compare(std::span<const PrefixGroup> all, OfferId old_route, const ExportProfile& before,
-                   OfferId route, const ExportProfile& after);
+  // Returns those for whom the whole row differs.
+  SlotMask compare(const Decision& decision, Outbox& outbox, Group& group,
+                   std::span<const PrefixGroup> ids, SlotMask recipients);
 
   const Table& table_;
   Generations generations_;
@@ -85,10 +93,8 @@ class ExportRevision {
   bool has_new_roas_ = false;
   std::uint64_t rows_followed_ = 0;
   std::vector<Finding> findings_;  // by bank
-  std::vector<PrefixGroup> different_;
   std::vector<Part> parts_;
-  ExportJudge old_judge_{table_};
-  ExportJudge judge_{table_};
+  ExportComparison comparison_{table_};
 };
 
 }  // namespace kestrel

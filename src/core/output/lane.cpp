@@ -114,6 +114,7 @@ void Lane::form_parties(SlotMask ready) {
 std::shared_ptr<const Worklist> Lane::make_worklist(SlotMask recipients) {
   auto rows = std::make_unique<Worklist>(gather(recipients));
   rows->shrink_to_fit();
+  effort::spend(3 * rows->size());
   rows->is_in_pieces() ? sort<KeysInPieces>(*rows) : sort<std::vector<std::uint64_t>>(*rows);
   table_.budget.add_worklist(rows->size() * sizeof(RowId));
   return {rows.release(), [&budget = table_.budget](const Worklist* ended) {

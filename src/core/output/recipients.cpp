@@ -1,6 +1,7 @@
 #include "core/output/recipients.hpp"
 
 #include "core/base/effort.hpp"
+#include "core/output/shared_rules.hpp"
 #include "core/output/steering.hpp"
 
 namespace kestrel {
@@ -81,6 +82,7 @@ void Recipients::remove(unsigned position) { set(position, {}); }
 void Recipients::index() {
   masks_ = {};
   kinds_.clear();
+  rules_.reset();
   external_by_asn_.clear();
   sharers_of_an_as_.clear();
   by_address_.clear();
@@ -99,6 +101,15 @@ void Recipients::index() {
     (kind == kinds_.end() ? kinds_.emplace_back() : *kind) |= bit(position);
   }
   masks_.plain_external = masks_.all & ~(masks_.internal | masks_.clients | masks_.filtered);
+}
+
+SharedRules& Recipients::rules() const {
+  if (!rules_) [[unlikely]] {
+    rules_ = std::make_shared<SharedRules>();
+    for (const unsigned position : SetBits{masks_.all & ~masks_.clients})
+      rules_->add(position, recipients_[position].profile);
+  }
+  return *rules_;
 }
 
 void Recipients::add_to_audiences(unsigned position, const Entitlement& its) {

@@ -12,6 +12,7 @@
 namespace kestrel {
 
 class RoutePage;
+class SharedRules;
 
 struct OutputCounters {
   std::uint64_t updates = 0;
@@ -93,6 +94,13 @@ class Recipients {
   [[nodiscard]] SlotMask discerning() const { return masks_.discerning; }
   // The recipients that can share an encoding.
   [[nodiscard]] const std::vector<SlotMask>& kinds() const { return kinds_; }
+  [[nodiscard]] bool have_different_rules(SlotMask among) const {
+    return (among & masks_.filtered) != 0 &&
+           (among & ~*std::ranges::find_if(
+                        kinds_, [=](SlotMask kind) { return (kind & among) != 0; })) != 0;
+  }
+  // Those of all but a route server's clients. They are valid until a recipient changes.
+  [[nodiscard]] SharedRules& rules() const;
   // Those whose own address is the route's next hop.
   [[nodiscard]] SlotMask at_next_hop(const Table& table, OfferId offer) const {
     return at_next_hop(table, table.offers[offer]);
@@ -145,6 +153,7 @@ class Recipients {
   std::vector<Recipient> recipients_;
   Masks masks_;
   std::vector<SlotMask> kinds_;
+  mutable std::shared_ptr<SharedRules> rules_;  // null until it is needed
   boost::unordered_flat_map<std::uint32_t, SlotMask> external_by_asn_;
   // Those that take their own AS in a path are here instead.
   boost::unordered_flat_map<std::pair<Asn, RouterId>, SlotMask> sharers_of_an_as_;

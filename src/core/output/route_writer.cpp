@@ -1,6 +1,7 @@
 #include "core/output/route_writer.hpp"
 
 #include "core/output/disclosure.hpp"
+#include "core/output/shared_rules.hpp"
 
 namespace kestrel {
 namespace {
@@ -49,7 +50,7 @@ void RouteWriter::withdraw(std::span<const PrefixGroup> ids, SlotMask recipients
   };
   for (const PrefixGroup group : ids) {
     SlotMask usual = recipients;
-    for (const unsigned position : SetBits{recipients & holdings_.with_refusals()}) {
+    for (const unsigned position : SetBits{recipients & holdings_.refusers(group)}) {
       const PrefixMask lacking = holdings_.forget_refusals(position, group);
       if (lacking == 0) continue;
       usual &= ~bit(position);
@@ -75,6 +76,7 @@ void RouteWriter::refuse(PrefixGroup places, SlotMask recipients, Effect effect)
 
 PrefixMask RouteWriter::put_off(PrefixGroup places, unsigned position) {
   const auto note = [&](PrefixGroup ids) {
+    effort::spend(1);
     ids.prefixes &= holdings_.refused(position, ids.page);
     if (ids.prefixes != 0) put_off_.emplace_back(position, ids);
     return ids.prefixes;
@@ -90,6 +92,7 @@ PrefixMask RouteWriter::put_off(PrefixGroup places, unsigned position) {
 // For those to whom the outcome would add prefixes. Returns them.
 inline SlotMask RouteWriter::spell_out_held_part(const ExportJudge::Outcome& outcome,
                                                  SlotMask among) {
+  if (among != 0) among &= refusers_at(outcome.places);
   for (const unsigned position : SetBits{among}) {
     ExportJudge::Outcome held = outcome;
     held.places.prefixes &= ~put_off(outcome.places, position);
@@ -104,7 +107,7 @@ inline SlotMask RouteWriter::spell_out_held_part(const ExportJudge::Outcome& out
 
 inline void RouteWriter::note_accepted(PrefixGroup places, SlotMask recipients, Effect effect) {
   if (effect != Effect::replaces) return;
-  for (const unsigned position : SetBits{recipients & holdings_.with_refusals()}) {
+  for (const unsigned position : SetBits{recipients & refusers_at(places)}) {
     table_.for_each_id(places, [&](PrefixGroup ids) {
       holdings_.add_to_counts(bit(position), count_bits(holdings_.forget_refusals(position, ids)));
     });
@@ -266,14 +269,19 @@ void RouteWriter::spell_out(const News& news, const Catalog& catalog, const Entr
 
 void RouteWriter::spell_out(const News& news, std::span<const PrefixGroup> places,
                             SlotMask recipients) {
-  recipients_.for_each_kind(recipients, recipients_.at_next_hop(table_, news.offer),
-                            [&](SlotMask those, const ExportProfile& profile) {
-                              spell_out_for_one_kind(news, places, those, profile);
-                            });
+  const auto spell_out_for = [&](SlotMask those, const ExportProfile& profile,
+                                 const TagColumns& tags) {
+    updates_.expect_tags({tags.data(), tags.size()}, lowest_bit(those));
+    spell_out_for_one_lot(news, places, those, profile);
+  };
+  const SlotMask refusing =
+      for_each_lot(table_, recipients_, news.offer, places, recipients, spell_out_for);
+  for (const PrefixGroup group : refusing != 0 ? places : places.first(0))
+    refuse(group, refusing, news.effect);
 }
 
-void RouteWriter::spell_out_for_one_kind(const News& news, std::span<const PrefixGroup> places,
-                                         SlotMask those, const ExportProfile& profile) {
+void RouteWriter::spell_out_for_one_lot(const News& news, std::span<const PrefixGroup> places,
+                                        SlotMask those, const ExportProfile& profile) {
   const bool is_tailed = table_.offers.rank(news.offer).is_tailed();
   const auto write = [&](const ExportJudge::Outcome& outcome) {
     SlotMask accepting = outcome.route != nullptr ? those : 0;
@@ -286,8 +294,6 @@ void RouteWriter::spell_out_for_one_kind(const News& news, std::span<const Prefi
     note_accepted(outcome.places, accepting, news.effect);
   };
   judge_.begin(news.offer, profile);
-  const bool has_exceptions =
-      news.effect == Effect::vets || (those & holdings_.with_refusals()) != 0;
   for (const PrefixGroup& group : places) {
     if (&places.back() - &group >= groups_ahead) {
       const PrefixGroup soon = *(&group + groups_ahead);
@@ -295,7 +301,8 @@ void RouteWriter::spell_out_for_one_kind(const News& news, std::span<const Prefi
                                    count_bits(soon.prefixes) * sizeof(std::uint64_t));
       table_.prefixes.labels(soon.page).prefetch();
     }
-    if (judge_.for_any_label() == nullptr || has_exceptions ||
+    if (judge_.for_any_label() == nullptr || news.effect == Effect::vets ||
+        (those & refusers_at(group)) != 0 ||
         (group.prefixes & ~table_.prefixes.labels(group.page).labelled()) != 0) {
       judge_.for_each(group, write);
     } else {

@@ -101,10 +101,16 @@ class RouteWriter {
   void spell_out(const News& news, std::span<const PrefixGroup> places, SlotMask recipients);
   void spell_out(const News& news, const Catalog& catalog, const EntrySet& entries,
                  SlotMask recipients);
-  void spell_out_for_one_kind(const News& news, std::span<const PrefixGroup> places, SlotMask those,
-                              const ExportProfile& profile);
+  void spell_out_for_one_lot(const News& news, std::span<const PrefixGroup> places, SlotMask those,
+                             const ExportProfile& profile);
   [[nodiscard]] SlotMask putting_off(const News& news) const {
     return news.effect == Effect::keeps ? holdings_.with_refusals() : 0;
+  }
+  // At least those who are refused a prefix at one of the places.
+  [[nodiscard]] SlotMask refusers_at(PrefixGroup places) const {
+    if (holdings_.with_refusals() == 0) return 0;
+    const bool has_aliases = (places.prefixes & table_.twins.aliases(places.page)) != 0;
+    return has_aliases ? holdings_.with_refusals() : holdings_.refusers(places);
   }
   SlotMask spell_out_held_part(const ExportJudge::Outcome& outcome, SlotMask among);
   void note_accepted(PrefixGroup places, SlotMask recipients, Effect effect);

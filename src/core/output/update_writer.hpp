@@ -5,14 +5,22 @@
 
 namespace kestrel {
 
+struct TagColumn;
+
 // Spells routes out in UPDATEs, for one bank. Consecutive prefixes with the same attributes share a
-// message, and recipients of one kind share its bytes.
+// message, and recipients of one lot (shared_rules.hpp) share its bytes.
 class UpdateWriter {
  public:
   UpdateWriter(const Table& table, const Recipients& recipients)
       : table_{table}, recipients_{recipients} {}
 
-  // To recipients of one kind. The route must last until the next call, or end_route().
+  // The routes that follow were made for the recipient at `position`, and may have these of its
+  // tags.
+  void expect_tags(std::span<const TagColumn* const> tags, unsigned position) {
+    tags_.assign(tags.begin(), tags.end());
+    tagged_for_ = position;
+  }
+  // To recipients of one lot. The route must last until the next call, or end_route().
   void announce(const ExportJudge::Outcome& outcome, SlotMask recipients) {
     go_on_with(*outcome.route, outcome.to_add, outcome.places.page, recipients);
     table_.prefixes.append_nlri(outcome.places, nlri_);
@@ -28,6 +36,10 @@ class UpdateWriter {
   [[nodiscard]] std::size_t written() const { return written_; }
 
  private:
+  struct TagPlace {
+    std::size_t at = 0;
+    const TagColumn* column = nullptr;
+  };
   // Consecutive messages for the same recipients, or the prefixes that they are to lose.
   struct Block {
     SlotMask recipients = 0;
@@ -35,6 +47,7 @@ class UpdateWriter {
     bool withdraws = false;
     Buffer bytes;
     std::vector<std::uint32_t> next_hops;  // where ours are
+    std::vector<TagPlace> tags;
     OutputCounters counters;
   };
 
@@ -48,6 +61,7 @@ class UpdateWriter {
   }
   Block& block_for(SlotMask recipients, Family family, bool withdraws);
   void note_messages(Block& block, std::size_t start, const ExportedRoute& route);
+  void find_tags(Block& block, std::size_t message);
   void hand_over(Block& block);
 
   const Table& table_;
@@ -55,6 +69,8 @@ class UpdateWriter {
   const ExportedRoute* route_ = nullptr;
   SlotMask route_recipients_ = 0;
   Label label_;
+  std::vector<const TagColumn*> tags_;
+  unsigned tagged_for_ = 0;
   Family family_ = Family::ipv4;
   Buffer nlri_;
   Buffer labels_;  // a padded copy of a page's

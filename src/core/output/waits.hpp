@@ -51,15 +51,18 @@ class Waits : private RowFollower {
   void wake(RowId row) {
     if (waiting_.remove(row)) woken_.add(row);
   }
+  // Those that are left after `most_steps` count as waiting, and the next turn is due at once.
   template <typename Visit>
-  void take_woken(const Visit& visit) {
-    if (woken_.empty()) return;
-    woken_.for_each([&](RowId row) {
-      woken_.remove(row);
-      visit(row);
-    });
+  void take_woken(const Visit& visit, effort::Steps most_steps = UINT64_MAX) {
+    std::vector<RowId> rows;
+    for (const effort::Meter meter; !woken_.empty() && meter.steps() < most_steps;) {
+      woken_.take(64, rows);
+      std::ranges::for_each(rows, visit);
+    }
+    is_behind_ = !woken_.empty();
   }
-  [[nodiscard]] bool is_any_waiting() const { return !waiting_.empty(); }
+  [[nodiscard]] bool is_behind() const { return is_behind_; }
+  [[nodiscard]] bool is_any_waiting() const { return !waiting_.empty() || is_behind_; }
   void wake_all() {
     waiting_.for_each([this](RowId row) { wake(row); });
   }
@@ -99,6 +102,7 @@ class Waits : private RowFollower {
   // Wakes the rows whose deadlines have come. It looks twice in each second.
   void wake_overdue();
   [[nodiscard]] Instant next_deadline() const {
+    if (is_behind_) return now_;
     return std::min(waiting_.empty() ? never : next_look_, crowding_.next_run(now_));
   }
 
@@ -171,6 +175,7 @@ class Waits : private RowFollower {
   Crowding crowding_;
   std::vector<const Holdings*> banks_;
   bool has_kernel_ = false;
+  bool is_behind_ = false;  // with the woken rows
   Second searched_at_ = 0;
   Instant next_look_;
   bool withholds_own_routes_ = false;

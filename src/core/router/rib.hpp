@@ -63,6 +63,9 @@ class Rib {
   [[nodiscard]] bool has_dead_routes() const {
     return installer_.is_sweeping() || stale_.has_expired();
   }
+  // A loss is worked through in *strides* of several turns. Meanwhile only lone changes should be
+  // sent, since a route's rows share a message only if they are on one worklist.
+  [[nodiscard]] bool is_in_mid_stride() const { return steps_of_stride_ != 0; }
   // A walk over the table is changing offers or routes.
   [[nodiscard]] bool is_revising() const {
     return installer_.is_sweeping() || reassessment_.is_busy();
@@ -116,7 +119,7 @@ class Rib {
   void change_state(Slot slot, SourceState state);
   void originate(std::size_t rows_in_a_slice);
   void follow_costs();
-  void sweep();
+  void sweep(std::size_t rows_in_a_slice);
   void revise(std::size_t rows_in_a_slice);
 
   Table table_;
@@ -137,6 +140,8 @@ class Rib {
   std::vector<RowId> rows_;
   // Until every row has followed the last import policy. Next hops may keep the walk going longer.
   std::size_t steps_to_new_policy_ = 0;
+  effort::Steps steps_of_stride_ = 0;
+  Instant last_turn_;
   bool is_starting_ = true;
   Work work_ = Work::offers;
 };

@@ -24,12 +24,18 @@ Instant Scheduler::finish_turn(Instant now, Instant timers_due) {
   const Instant table_due =
       parts_.rib.run(now, std::min(largest_slice, smallest_slice + bytes_read));
   const Exporter& exporter = parts_.rib.exporter();
+  if (parts_.rib.is_in_mid_stride()) {
+    send_round(now, true);
+    return now;
+  }
   const effort::Meter meter;
   send_round(now);
-  while (exporter.can_fill()) {
+  for (effort::Steps rounds = 1; exporter.can_fill(); ++rounds) {
     const effort::Steps least =
         exporter.has_urgent_news() ? least_steps_of_a_repair : least_steps_of_output;
-    if (meter.steps() >= least + bytes_read * steps_for_a_byte_read) return now;
+    // The turn ends with the round that is nearest to its share.
+    if (meter.steps() + meter.steps() / rounds / 2 >= least + bytes_read * steps_for_a_byte_read)
+      return now;
     send_round(now);
   }
   if (parts_.rib.has_undecided_rows()) return now;
@@ -37,7 +43,7 @@ Instant Scheduler::finish_turn(Instant now, Instant timers_due) {
                   std::min({timers_due, table_due, exporter.next_run(), parts_.agenda.deadline()}));
 }
 
-void Scheduler::send_round(Instant now) {
+void Scheduler::send_round(Instant now, bool only_lone_changes) {
   parts_.rib.exporter().fill(
       {.flush =
            [&](Slot slot) {
@@ -48,7 +54,8 @@ void Scheduler::send_round(Instant now) {
            },
        .start_flushing = [&](Bank bank,
                              const ClientWriter& round) { send_to_clients(bank, round, now); },
-       .finish_flushing = [this] { parts_.host.finish_jobs(); }});
+       .finish_flushing = [this] { parts_.host.finish_jobs(); }},
+      only_lone_changes);
 }
 
 // The host may write these while the next bank is filled.

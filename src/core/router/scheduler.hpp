@@ -16,7 +16,7 @@ class Scheduler {
   Instant finish_turn(Instant now, Instant timers_due);
 
  private:
-  void send_round(Instant now);
+  void send_round(Instant now, bool only_lone_changes = false);
   void send_to_clients(Bank bank, const ClientWriter& round, Instant now);
 
   RouterParts& parts_;

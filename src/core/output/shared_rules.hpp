@@ -1,0 +1,118 @@
+#pragma once
+
+#include "core/output/recipients.hpp"
+#include "core/output/rule_tests.hpp"
+
+namespace kestrel {
+
+// A tag (policy/screen.hpp) of one rule, which has another value for each of some recipients.
+struct TagColumn {
+  SlotMask members = 0;
+  std::array<Tag, bank_size> values{};
+};
+
+using TagColumns = boost::container::small_vector<const TagColumn*, 4>;
+
+// The export rules of a bank's recipients, tried for all at once.
+//
+// Recipients form a *lot* for a route if it passes the same screens for them (policy/screen.hpp).
+// The policy of any one of them then serves for all. Their messages differ only in our next hop and
+// in their tags, and have the same size, so each recipient's own are written over a copy.
+class SharedRules {
+ public:
+  struct Lot {
+    SlotMask members = 0;
+    std::uint64_t key =
+        0;  // stands for the screens passed, also in another bank's rules. 0 if none
+  };
+  struct Sorting {
+    SlotMask refusing = 0;  // their rules refuse all of the prefixes, so no policy need run
+    std::span<const Lot> lots;
+    std::span<const TagColumn* const> tags;  // that the route may get
+
+    [[nodiscard]] TagColumns tags_of(unsigned position) const {
+      TagColumns its;
+      for (const TagColumn* column : tags) {
+        if ((column->members & bit(position)) != 0) its.push_back(column);
+      }
+      return its;
+    }
+  };
+
+  // Once for each position, and before any sort().
+  void add(unsigned position, const ExportProfile& profile);
+  [[nodiscard]] const ExportProfile& profile(unsigned position) const {
+    return profiles_[position];
+  }
+  // The one that is quickest to run for a member of the lot.
+  [[nodiscard]] const ExportProfile& profile(const Lot& lot, unsigned position) const {
+    return lot.key == 0 ? without_rules_[position] : profiles_[position];
+  }
+
+  // Divides `among` for these prefixes of a route. No lot has some of `apart` and some others. It
+  // is valid until the next call.
+  Sorting sort(const Table& table, OfferId offer, std::span<const PrefixGroup> places,
+               SlotMask among, SlotMask apart);
+
+ private:
+  struct Check {
+    RuleTests::Id test = 0;
+    bool expected = true;
+  };
+  struct SharedScreen {
+    SlotMask members = 0;
+    SlotMask refusing = 0;  // any route that surely passes
+    std::uint64_t key = 0;
+    boost::container::small_vector<Check, 2> checks;
+    std::vector<TagColumn> tags;
+  };
+  // What follows if a test is met.
+  struct Consequences {
+    std::vector<std::uint32_t> screens;  // that only then need a look
+    SlotMask with_this_tag = 0;          // the route has it already
+  };
+
+  void index();
+  void add_screen(const Screen& screen, SlotMask kind,
+                  boost::unordered_flat_map<std::uint64_t, std::uint32_t>& places);
+  void index_tags(SharedScreen& screen);
+  Consequences& consequences_of(RuleTests::Id test);
+  void divide(SlotMask members, std::uint64_t key);
+
+  SlotMask members_ = 0;
+  std::vector<ExportProfile> profiles_;  // by position
+  std::vector<ExportProfile> without_rules_;
+  std::vector<Lot> dialects_;  // those who differ only in their rules. Empty until index()
+  RuleTests tests_;
+  std::vector<SharedScreen> screens_;
+  std::vector<std::uint32_t> open_screens_;  // they need no test to be met
+  std::vector<Consequences> consequences_;   // by test
+
+  std::vector<const SharedScreen*> passed_;
+  std::vector<Lot> lots_;
+  std::vector<const TagColumn*> tags_;
+};
+
+// Calls `visit(those, profile, tags)` for each part of `among` that one run of the policy can
+// judge. The profile is that of the lowest. Returns those that it leaves out, since they refuse the
+// route.
+template <typename Visit>
+SlotMask for_each_lot(const Table& table, const Recipients& bank, OfferId offer,
+                      std::span<const PrefixGroup> places, SlotMask among, const Visit& visit) {
+  const SlotMask apart = bank.at_next_hop(table, offer);
+  if (!bank.have_different_rules(among)) {
+    bank.for_each_kind(among, apart, [&](SlotMask those, const ExportProfile& profile) {
+      visit(those, profile, TagColumns{});
+    });
+    return 0;
+  }
+  SharedRules& rules = bank.rules();
+  const SharedRules::Sorting sorting = rules.sort(table, offer, places, among, apart);
+  for (const SharedRules::Lot& lot : sorting.lots) {
+    const unsigned first = lowest_bit(lot.members);
+    visit(lot.members, rules.profile(lot, first), sorting.tags_of(first));
+  }
+  return sorting.refusing;
+}
+
+}  // namespace kestrel
