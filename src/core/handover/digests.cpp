@@ -3,6 +3,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "core/output/shared_rules.hpp"
+
 namespace kestrel::handover {
 namespace {
 
@@ -45,6 +47,11 @@ class BankDigests {
   static constexpr std::uint8_t no_next_hop = all_families.size();
 
   void add_route(OfferId offer, std::span<const PrefixGroup> ids, SlotMask recipients) {
+    places_.clear();
+    for (const PrefixGroup group : ids) {
+      table_.for_each_place(
+          offer, group, [&](PrefixGroup /*ids*/, PrefixGroup some) { places_.push_back(some); });
+    }
     const auto add_for = [&](SlotMask kind, const ExportProfile& profile) {
       const auto add = [&](const ExportJudge::Outcome& outcome) {
         const bool is_tailed = table_.offers.rank(offer).is_tailed();
@@ -52,13 +59,12 @@ class BankDigests {
           add_outcome(outcome, kind & ~(is_tailed ? bank_.on_tail(outcome.label) : 0));
       };
       judge_.begin(offer, profile);
-      for (const PrefixGroup group : ids) {
-        table_.for_each_place(offer, group, [&](PrefixGroup /*ids*/, PrefixGroup places) {
-          judge_.for_each(places, add);
-        });
-      }
+      for (const PrefixGroup group : places_) judge_.for_each(group, add);
     };
-    bank_.for_each_kind(recipients, bank_.at_next_hop(table_, offer), add_for);
+    for_each_lot(table_, bank_, offer, places_, recipients,
+                 [&](SlotMask those, const ExportProfile& profile, const TagColumns& tags) {
+                   tags.empty() ? add_for(those, profile) : bank_.for_each_kind(those, 0, add_for);
+                 });
   }
 
   void add_outcome(const ExportJudge::Outcome& outcome, SlotMask recipients) {
@@ -101,6 +107,7 @@ class BankDigests {
   Outbox& outbox_;
   const Recipients& bank_ = outbox_.recipients();
   ExportJudge judge_{table_};
+  std::vector<PrefixGroup> places_;
   Buffer scratch_;
   boost::unordered_flat_map<std::pair<SlotMask, std::uint8_t>, std::uint64_t> sums_;
 };
