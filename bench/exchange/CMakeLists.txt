@@ -2,6 +2,3 @@ find_package(CLI11 REQUIRED)
 
 add_executable(bench-speakers speakers.cpp member.cpp digests.cpp)
 target_link_libraries(bench-speakers kestrel_bench CLI11::CLI11)
-
-add_executable(bench-feeds feeds.cpp)
-target_link_libraries(bench-feeds kestrel_bench CLI11::CLI11)

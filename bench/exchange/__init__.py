@@ -1,1 +1,1 @@
-"""A large exchange's route server, and a collector with a hundred full feeds."""
+"""A large exchange's route server."""

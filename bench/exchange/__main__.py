@@ -8,7 +8,7 @@ from pathlib import Path
 
 from harness.network import enter_user_namespace
 
-from . import collector, route_server
+from . import route_server
 
 
 def main() -> None:
@@ -24,7 +24,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     kinds = parser.add_subparsers(required=True)
     route_server.add_options(kinds.add_parser("route-server", parents=[common]))
-    collector.add_options(kinds.add_parser("collector", parents=[common]))
     options = parser.parse_args()
     enter_user_namespace()
     options.run(options)

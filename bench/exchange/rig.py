@@ -13,16 +13,20 @@ from pathlib import Path
 from typing import NamedTuple
 
 from forwarding.testbed import logs_only_on_failure
-from harness.network import Network
+from harness.network import Host, Network
 from harness.paths import KESTRELCTL, KESTRELD, REPOSITORY
 from harness.waiting import wait_for
 
-PROGRAMS = next(folder for folder in (KESTRELD.parent, REPOSITORY / "build" / "bin")
-                if (folder / "bench-speakers").exists())
 # As in bench/router/workload/plan.hpp.
 ROUTER_ASN = 999
 ROUTER = ("10.0.0.1", "fd00::1")
 FIRST_HOST = 0x10001
+
+
+def program(name: str) -> Path:
+    """An older build under test may lack it."""
+    return next(path for folder in (KESTRELD.parent, REPOSITORY / "build" / "bin")
+                if (path := folder / name).exists())
 
 
 def address(neighbor: int, ipv6: int = 0) -> str:
@@ -32,6 +36,51 @@ def address(neighbor: int, ipv6: int = 0) -> str:
 def report(step: str, **figures: float) -> None:
     line = json.dumps({"step": step, **{name: round(value, 3) for name, value in figures.items()}})
     os.write(1, f"{line}\n".encode())  # the harness's logs take sys.stdout
+
+
+def cpu_seconds(process: int) -> float:
+    return time.clock_gettime(~process << 3 | 2)
+
+
+def mebibytes(process: int, field: str) -> int:
+    return int(Path(f"/proc/{process}/status").read_text().split(f"{field}:")[1].split()[0]) // 1024
+
+
+@contextlib.contextmanager
+def profiled(process: int, folder: Path, is_wanted: bool) -> Iterator[None]:
+    if not is_wanted:
+        yield
+        return
+    with subprocess.Popen(["perf", "record", "-qF999", "-m8", "-p", str(process),
+                           "-o", folder / "perf.data"]) as profiler:
+        time.sleep(1)
+        try:
+            yield
+        finally:
+            profiler.terminate()
+
+
+@contextlib.contextmanager
+def large_network() -> Iterator[Network]:
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with logs_only_on_failure(), Network() as network:
+        yield network
+
+
+def make_lan(network: Network, addresses: Iterable[str]) -> tuple[Host, Host]:
+    """The router's host, and that of the neighbors with these addresses."""
+    host, far = network.host(), network.host()
+    host.ip("link delete eth0",
+            "link add lan up address 2:0:0:0:0:1 type veth peer name lan address "
+            f"2:0:0:0:0:2 netns /proc/{os.getpid()}/fd/{far.descriptor}",
+            f"address add {ROUTER[0]}/8 dev lan", f"address add {ROUTER[1]}/64 dev lan",
+            *(f"neighbor add {one} lladdr 2:0:0:0:0:2 dev lan" for one in addresses))
+    far.ip("link delete eth0", "link set lan up", "address add 10.0.0.2/24 dev lan",
+           "address add fd00::2/120 dev lan", "route add local 10.1.0.0/16 dev lo",
+           "route add local fd00::1:0/112 dev lo",
+           *(f"neighbor add {one} lladdr 2:0:0:0:0:1 dev lan" for one in ROUTER))
+    return host, far
 
 
 class Status(NamedTuple):
@@ -47,28 +96,18 @@ class Status(NamedTuple):
 class Rig:
     router: subprocess.Popen[bytes]
 
-    def __init__(self, network: Network, options: argparse.Namespace, neighbors: int,
-                 manner: str) -> None:
+    def __init__(self, network: Network, options: argparse.Namespace, neighbors: int) -> None:
         self.options = options
-        self.host, far = network.host(), network.host()
+        self.host, far = make_lan(
+            network, [address(index, ipv6) for index in range(neighbors) for ipv6 in (0, 1)])
         self.socket = self.host.folder / "control"
         self.control: list[str | Path] = (
             [options.bird.with_name("birdcl"), "-s", self.socket] if options.bird
             else [KESTRELCTL, "--socket", self.socket])
         self.probing: tuple[int, int] | None = None  # the sessions that send and time them
-        addresses = [address(index, ipv6) for index in range(neighbors) for ipv6 in (0, 1)]
-        self.host.ip("link delete eth0",
-                     "link add lan up address 2:0:0:0:0:1 type veth peer name lan address "
-                     f"2:0:0:0:0:2 netns /proc/{os.getpid()}/fd/{far.descriptor}",
-                     f"address add {ROUTER[0]}/8 dev lan", f"address add {ROUTER[1]}/64 dev lan",
-                     *(f"neighbor add {one} lladdr 2:0:0:0:0:2 dev lan" for one in addresses))
-        far.ip("link delete eth0", "link set lan up", "address add 10.0.0.2/24 dev lan",
-               "address add fd00::2/120 dev lan", "route add local 10.1.0.0/16 dev lo",
-               "route add local fd00::1:0/112 dev lo",
-               *(f"neighbor add {one} lladdr 2:0:0:0:0:1 dev lan" for one in ROUTER))
         with far.entered():
             self.speakers = network.enter_context(subprocess.Popen(
-                [PROGRAMS / "bench-speakers", manner, f"--threads={options.neighbor_threads}"],
+                [program("bench-speakers"), f"--threads={options.neighbor_threads}"],
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
 
     def config_head(self) -> str:
@@ -92,7 +131,8 @@ class Rig:
             return self.host.attempt(*self.control, "show",
                                      "status" if self.options.bird else "summary").returncode == 0
         wait_for(answers, "the router to answer", self.options.limit)
-        report("start", seconds=time.monotonic() - began, cpu=self.cpu(), mib=self._mib("VmHWM"))
+        report("start", seconds=time.monotonic() - began, cpu=self.cpu(),
+               mib=mebibytes(self.router.pid, "VmHWM"))
 
     def command(self, *words: str) -> None:
         subprocess.run([*self.control, *words], stdout=subprocess.DEVNULL, check=True)
@@ -112,19 +152,15 @@ class Rig:
         self.tell("open", *sessions)
 
     def cpu(self, process: int | None = None) -> float:
-        return time.clock_gettime(~(process or self.router.pid) << 3 | 2)
+        return cpu_seconds(process or self.router.pid)
 
     def _main_thread_cpu(self) -> float:
         return int(Path(f"/proc/{self.router.pid}/schedstat").read_text().split()[0]) / 1e9
 
-    def _mib(self, field: str) -> int:
-        status = Path(f"/proc/{self.router.pid}/status").read_text()
-        return int(status.split(f"{field}:")[1].split()[0]) // 1024
-
     def step(self, name: str, action: Callable[[], object], probes_a_second: int = 50) -> None:
         """Times the action until the last UPDATE at any neighbor, and single changes meanwhile."""
         Path(f"/proc/{self.router.pid}/clear_refs").write_text("5")
-        with self._profiled(name):
+        with profiled(self.router.pid, self.options.folder, name == self.options.profile):
             cpu, main, theirs = self.cpu(), self._main_thread_cpu(), self.cpu(self.speakers.pid)
             self.tell("mark")
             if self.probing:
@@ -135,8 +171,9 @@ class Rig:
         delays = sorted(map(float, self.tell("delays"))) or [0]
         report(name, seconds=status.last_update, action=acted, cpu=cpu_then - cpu,
                main_thread=main_then - main, neighbors_cpu=self.cpu(self.speakers.pid) - theirs,
-               mib=self._mib("VmHWM"), sent_gb=status.bytes / 1e9, silence=status.longest_silence,
-               median_probe=delays[len(delays) // 2], slowest_probe=delays[-1])
+               mib=mebibytes(self.router.pid, "VmHWM"), sent_gb=status.bytes / 1e9,
+               silence=status.longest_silence, median_probe=delays[len(delays) // 2],
+               slowest_probe=delays[-1])
 
     def _wait_for_quiet(self) -> tuple[Status, float, float]:
         """Also gives both CPU times as they were just after the last UPDATE."""
@@ -163,19 +200,6 @@ class Rig:
         summary = json.loads(self.host.run(*self.control, "--json", "show", "summary"))
         return bool(summary["settled"])
 
-    @contextlib.contextmanager
-    def _profiled(self, step: str) -> Iterator[None]:
-        if step != self.options.profile:
-            yield
-            return
-        with subprocess.Popen(["perf", "record", "-qF999", "-m8", "-p", str(self.router.pid),
-                               "-o", self.options.folder / "perf.data"]) as profiler:
-            time.sleep(1)
-            try:
-                yield
-            finally:
-                profiler.terminate()
-
     def check(self, expected: Mapping[int, int]) -> None:
         """Compares the digests of these sessions' tables."""
         held = self.tell("tables")
@@ -184,8 +208,6 @@ class Rig:
 
 
 @contextlib.contextmanager
-def make_rig(options: argparse.Namespace, neighbors: int, manner: str) -> Iterator[Rig]:
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    with logs_only_on_failure(), Network() as network:
-        yield Rig(network, options, neighbors, manner)
+def make_rig(options: argparse.Namespace, neighbors: int) -> Iterator[Rig]:
+    with large_network() as network:
+        yield Rig(network, options, neighbors)

@@ -204,7 +204,7 @@ class Day:
 
 def run(options: argparse.Namespace) -> None:
     exchange = load_exchange(options.folder, options.members, options.prefixes)
-    with make_rig(options, options.members, "--clients") as rig:
+    with make_rig(options, options.members) as rig:
         day = Day(rig, exchange)
         rig.start(bird_config(exchange, options.hold) if options.bird
                   else kestrel_config(exchange, options.export))

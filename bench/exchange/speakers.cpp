@@ -179,13 +179,10 @@ class Speakers {
 int run(int argc, char** argv) {
   std::size_t threads = 2;
   Additions additions;
-  bool are_clients = false;
-  CLI::App app{"Plays a large exchange's members, or a collector's feeds."};
+  additions.client_asn = router_asn;  // which starts no path
+  CLI::App app{"Plays a large exchange's members."};
   app.add_option("--threads", threads);
-  app.add_flag("--prepended", additions.own_as, "each path starts with the router's AS");
-  app.add_flag("--clients", are_clients, "check next hops and MEDs too");
   CLI11_PARSE(app, argc, argv);
-  if (are_clients) additions.client_asn = router_asn;  // which starts no path
 
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
   Speakers speakers{threads, additions};

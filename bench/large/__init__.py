@@ -1,0 +1,1 @@
+"""One router with hundreds of neighbors, and full tables."""
