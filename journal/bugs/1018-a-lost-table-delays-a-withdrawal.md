@@ -1,0 +1,13 @@
+# A lost table delays an unrelated withdrawal
+
+**Found by:** timing single withdrawals while a provider with 900,000 prefixes hung up.
+
+**How it showed:** The slowest took 0.14 to 0.5 s, where 20 ms is the aim.
+
+**Cause:** The loss was swept in turns of 256,000 rows, and all rows whose holds had ended were scheduled in one turn.
+
+**Fix:** Both go [in slices](../short-turns-in-a-loss.md), and lone changes leave between those.
+
+**Test:** `ALoss.LetsALoneChangePassWithinAFewMilliseconds`.
+
+**What remains:** The slowest still took 18 to 25 ms on an overloaded machine, and 38 to 69 ms beside stalled customers.

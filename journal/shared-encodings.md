@@ -1,0 +1,47 @@
+# One encoding for customers with rules of their own
+
+**Problem.** Recipients shared an encoding only if their rules were identical. With four full tables and 500 customers that each reject one AS, a load took 56 to 78 s, a provider's failure 47 s, and a reload of the rules 136 s.
+That broke promise 2 ([bug 1016](bugs/1016-own-rules-keep-dead-routes.md)). Without rules the same load took 14 to 20 s. The profile was policy and encoding for each recipient, and in a failure 35% for looking up refusals.
+
+## The design
+
+The route server already had *screens*: tests that a route must pass for a rule to apply. Two filters treat a route alike if it passes the same ones. We use them for ordinary recipients, with four additions.
+
+1. **An index of the tests.** A route's ASes, communities and prefixes are looked up among those that any rule of the bank names. Only the tests found are run, and those without such a key.
+2. **Recipients are divided, and prefixes are not.** A screen counts as passed if any prefix of the parcel may pass it. The recipient's own policy then tells the prefixes apart.
+3. **A rule that surely rejects runs no policy.** Otherwise allow-lists, which most routes fail for most customers, would take a run for each.
+4. **Tags are overwritten, and not inserted.** Rules that differ only in the values of added communities count as one. The first member's policy makes the message, and each member's values go over its copy, like its next hop.
+
+| option | why not |
+| --- | --- |
+| Index only the ASes of paths, as a first trial did | It gave 20 s and 8 s, but nothing for prefixes, communities, tags or reloads. |
+| Divide the prefixes by the screens that each passes | Not built. One customer's prefix list would cut every other customer's UPDATEs apart. |
+| Encode without tags, and insert each recipient's | Not built. Lengths change, so each copy needs its own check of the message limit, and may have to be split or refused. Overwriting keeps the size, so the limit is checked once. |
+| Keep refusals by prefix, as a mask of recipients | Not built. It takes 7 MB for a bank with one filter, where today's record takes 112 KB. |
+
+A route that has a recipient's tag already would get it twice, so those recipients leave the lot. A large community may leave out of numerical order, which has no meaning (RFC 8092).
+
+A reload now compares lots, and not recipients: those in one lot under both the old and the new rules are compared once, and not at all if the route passes the same screens in both.
+
+## What each change gained
+
+The router had two cores of a virtual AMD EPYC whose other cores were overloaded, so expect 30% of noise. Cells are single runs, in seconds. The commands are `python3 -m large FOLDER transit --clients 500 --steps drop export`, with `--share 0.2` unless the row says otherwise.
+A step's routes were checked at eight receivers.
+
+TABLE
+
+A first summary of refusals listed only the recipients for each page. Looking up their refusals was then still 11% of a failure, since most pages have one. Adding the page's refused prefixes removed that from the profile.
+
+Letting any recipient join a transfer is one line. With 1,000 reflector clients that call over 30 s, the last route leaves STAGGER.
+
+## The limit
+
+Rules now add little to the load without rules. Of that load, half is the kernel's TCP on the routing thread, and an eighth is copying for each recipient.
+At full size it sends 12.9 GB, which takes one thread at least 4 s and eight threads 0.6 s. So the targets of 5 s for the load and 3 s for the failure need writer threads for all recipients.
+The reload's profile is flat. It screens every row twice in each bank, and one index for all banks would spare most of that.
+
+## What is not shared
+
+- A route server's clients still get an encoding for each tag. Their forms are cached across banks and copied by other threads, so it would be a second splice in code that one output path is to replace.
+- An upgrade's digests share the work of filters, but still run the policy for each tag.
+- Recipients of catalogs still run their policies by kind, once for each class of a catalog.
