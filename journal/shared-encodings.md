@@ -21,6 +21,9 @@ The route server already had *screens*: tests that a route must pass for a rule 
 
 A route that has a recipient's tag already would get it twice, so those recipients leave the lot. A large community may leave out of numerical order, which has no meaning (RFC 8092).
 
+Random rules are tested against a router with that customer alone. Of 237 seeds, none gave a wrong route. **Seed 237 repeats ten unchanged routes** to one customer in a reload, which e0211dd8 does not. That customer's routes have two large communities.
+We guessed that a tag had moved in the first member's sorted list, but comparing those lists as sets did not help. The cause is open.
+
 A reload now compares lots, and not recipients: those in one lot under both the old and the new rules are compared once, and not at all if the route passes the same screens in both.
 
 ## What each change gained
@@ -28,11 +31,24 @@ A reload now compares lots, and not recipients: those in one lot under both the 
 The router had two cores of a virtual AMD EPYC whose other cores were overloaded, so expect 30% of noise. Cells are single runs, in seconds. The commands are `python3 -m large FOLDER transit --clients 500 --steps drop export`, with `--share 0.2` unless the row says otherwise.
 A step's routes were checked at eight receivers.
 
-TABLE
+| rules | load | failure | reload |
+| --- | --- | --- | --- |
+| none, at e0211dd8 and now | 2.4, 2.5 | 0.8, 1.0 | |
+| one AS each, at e0211dd8 | 13.6 | 9.0 | 9.8 |
+| with lots, and refusers by page | 3.5 | 1.4 | 1.1 |
+| and refused prefixes by page, and [short turns](short-turns-in-a-loss.md) | 3.2 | 1.3 | 1.0 |
+| prefixes and own next hops, before and after | 15.5, 3.5 | 10.7, 1.9 | 18.4, 1.6 |
+| one community and own next hops | 10.6, 2.5 | 7.9, 1.7 | 16.3, 2.3 |
+| tags, in IPv6 | 14.5, 3.4 | 3.8, 1.3 | 79, 2.8 |
+| the full table and one AS each | 14.3 | 6.0 | 4.5 |
+| the same with 800 customers | 22.4 | 10.8 | |
+| the full table and tags | 14.4 | 4.9 | |
+
+Lots and the refusers by page were not measured apart. With filters the peak memory of the small runs grew from about 70 MiB to 92 to 107. We suspect that rounds now fill their buffers, but did not trace it.
 
 A first summary of refusals listed only the recipients for each page. Looking up their refusals was then still 11% of a failure, since most pages have one. Adding the page's refused prefixes removed that from the profile.
 
-Letting any recipient join a transfer is one line. With 1,000 reflector clients that call over 30 s, the last route leaves STAGGER.
+Letting any recipient join a transfer is one line. With 1,000 reflector clients that call over 30 s, the last route leaves 0.3 s after the last call, in place of 28 s. The peak is 202 MiB in place of 710.
 
 ## The limit
 

@@ -15,8 +15,10 @@ And the border's failover had gone from 0.49 s to 0.91.
 | --- | --- | --- |
 | the slowest unrelated withdrawal, ms | 143 to 269 | 18 to 25 |
 | the same beside 20 stalled customers | 205 to 282 | 38 to 69 |
-| 99th percentile with 500 filters and a fifth of the table, ms | 1,850; 250 with shared encodings alone | 45 to 60 |
-| `kestrel-bench border`, failover, s (six runs each, in turn) | 0.77 to 1.18 | 0.59 to 0.92 in the last four |
+| 99th percentile with 500 filters and a fifth of the table, ms | 1,850; 250 with shared encodings alone | 53 |
+| the same with 800 filters and the full table | not run | 410 |
+| `kestrel-bench border`, failover, s (four runs each, in turn) | 0.77 to 1.02 | 0.59 to 0.92 |
+| the same later, under more load (two runs each) | 1.19, 1.28 | 0.78, 0.80 |
 
 ## Wrong guesses
 
