@@ -33,14 +33,16 @@ class CallerList : private NeighborObserver {
   void neighbors_changed() override { timer_.set(Clock::now()); }
   void follow(const Neighbor& neighbor);
   void update();
+  void try_again(const std::string& error);
 
   EventLoop& loop_;
   Router& router_;
   std::filesystem::path path_;
-  std::string text_;                // that the file has, or is being given
+  // What the file has or is being given, if we know.
+  std::optional<std::string> text_{""};
   std::weak_ptr<Draft> under_way_;  // until the disk has answered
   std::optional<FileJob> writer_;
-  RateLimit complaints_{1, Seconds{60}};
+  RateLimit complaints_{1, Seconds{3600}};
   EventLoop::Timer timer_{loop_, [this] { update(); }};
 };
 
