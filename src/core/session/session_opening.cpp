@@ -68,7 +68,15 @@ bool Session::accept(ConnectionId id, const Link& link, Instant now) {
 }
 
 void Session::connected(ConnectionId id, const Link& link, Instant now) {
-  if (Connection* connection = find(id)) send_open(*connection, link, now);
+  Connection* connection = find(id);
+  if (connection == nullptr) return;
+  // A passive neighbor at our own address is an application, so we have reached our own listener.
+  if (passive_ && link.local.address == link.remote.address) {
+    awaited_until_ = {};
+    drop(*connection, {}, Weight::none, now);
+    return;
+  }
+  send_open(*connection, link, now);
 }
 
 SessionConfig Session::terms() const {
