@@ -6,6 +6,6 @@
 
 **Cause:** `metadata.valid`, of GoRTR's and OctoRPKI's form, was not read.
 
-**Fix:** Records without an expiry of their own last until `valid`, whether that is more or less than a day. A `valid` of 0 is unset, as in GoRTR. `--check` warns if most records have expired.
+**Fix:** Records without an expiry of their own last until `valid`, whether that is more or less than a day. A `valid` of 0 is unset, as in GoRTR. A time may be as late as the year 9999: a bound of 32 bits refused files with `9999999999`, which used to be read. `--check` warns if most records have expired.
 
 **Test:** `tests/unit/config_file/rpki_forms_test.cpp`, which fails without the fix.

@@ -22,6 +22,8 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t deepest_nesting = 64;
+// The end of the year 9999. A later time is probably in milliseconds.
+constexpr std::uint64_t latest_time = 253'402'300'799;
 
 // What a JSON value is, by where it stands. Validators add members freely, so others are ignored.
 // clang-format off
@@ -146,6 +148,7 @@ class RecordReader final : public json::json_sax_t {
   bool end_array() override { return close(); }
   bool key(string_t& name) override {
     next_ = place_of(open_.back(), name);
+    if (next_ == Place::generated) date_key_ = name.substr(0, 32);
     if (next_ == Place::ignored && open_.back() == Place::roa && !entry_.max_length &&
         (boost::icontains(name, "max") || boost::icontains(name, "len")))
       entry_.unknown_length = excerpt(name);
@@ -182,7 +185,7 @@ class RecordReader final : public json::json_sax_t {
       if (entry_.max_length.value_or(number) != number) fault("it has two maximum lengths");
       entry_.max_length = number;
     } else if (next_ == Place::expires ? std::in_range<std::int64_t>(number)
-                                       : is_time(next_) && fits_32_bits) {
+                                       : is_time(next_) && number <= latest_time) {
       take_time(CalendarTime{std::chrono::seconds{number}});
     } else {
       skip();
@@ -218,7 +221,8 @@ class RecordReader final : public json::json_sax_t {
   };
 
   static bool is_time(Place place) { return place >= Place::generated; }
-  static std::string_view name_of(Place place) {
+  [[nodiscard]] std::string_view name_of(Place place) const {
+    if (place == Place::generated) return date_key_;
     return std::ranges::find(members, place, &Member::place)->key;
   }
   [[nodiscard]] bool is_in_a_list() const {
@@ -320,6 +324,7 @@ class RecordReader final : public json::json_sax_t {
   std::size_t skipped_ = 0;
   std::string first_fault_;
   std::string first_roa_fault_;
+  std::string date_key_;  // as the file has it
   std::string unread_date_;  // why
   RpkiRecords records_;
 };

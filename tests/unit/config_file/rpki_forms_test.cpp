@@ -96,6 +96,11 @@ TEST_F(RpkiForms, ATimeThatIsNotUnderstoodIsRefused) {
   }
 }
 
+TEST_F(RpkiForms, TheRefusalNamesTheFilesOwnKey) {
+  EXPECT_THAT([] { records_in(with_metadata(R"("buildtime": "today")")); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr(R"("buildtime": "today")")));
+}
+
 TEST_F(RpkiForms, AFileLastsAsLongAsItSaysAndOtherwiseADay) {
   const auto lifetime_with = [this](std::string_view more) {
     write("vrps.json", with_metadata(fmt::format(R"("generated": 4000000000{})", more)));
@@ -104,6 +109,7 @@ TEST_F(RpkiForms, AFileLastsAsLongAsItSaysAndOtherwiseADay) {
   };
   EXPECT_EQ(lifetime_with(R"(, "valid": 4000432000)"), 432000);
   EXPECT_EQ(lifetime_with(R"(, "valid": 4000003600)"), 3600);
+  EXPECT_EQ(lifetime_with(R"(, "valid": 9999999999)"), 5999999999);
   EXPECT_EQ(lifetime_with(R"(, "valid": 0)"), 86400);
   EXPECT_EQ(lifetime_with(""), 86400);
 }
