@@ -11,5 +11,6 @@ It was not kept, since it came too late to be tested further, and it changes the
 
 **Fix:** With `graceful_restart = true`, the AdminDown that follows our NOTIFICATION waits until the neighbor has closed its end of the connection, and so has read it, or until we give that connection up.
 That needs no guess at how slow BIRD is, and other sessions end as before. A session that returns first keeps its BFD session, which is still up.
+By reading, a reload that removes the neighbor ends its BFD session without that wait. All 32 BIRDs that were removed so dropped our routes.
 
-**Test:** `tests/system/restarts/test_bird_keeps_routes_after_a_cease.py`, with ten BIRDs. Its `disable` case failed in the one run without the fix. With the fix, both cases passed 20 runs of 20 on crowded cores.
+**Test:** `tests/system/restarts/test_bird_keeps_routes_after_a_cease.py`, with ten BIRDs. Without the fix, both cases failed in four runs of four. With the fix, both cases passed 20 runs of 20 on crowded cores.

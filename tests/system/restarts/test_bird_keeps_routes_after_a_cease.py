@@ -32,4 +32,4 @@ def test_bird_drops_our_routes(network: Network, command: str) -> None:
     else:
         for bird in birds:
             kestrel.ctl(command, bird.address)
-    wait_equal(lambda: sum(PREFIX in bird.routes() for bird in birds), 0, 30)  # far from 120 s
+    wait_equal(lambda: sum(PREFIX in bird.routes() for bird in birds), 0, 15)  # far from 120 s
