@@ -324,7 +324,7 @@ class RecordReader final : public json::json_sax_t {
   std::size_t skipped_ = 0;
   std::string first_fault_;
   std::string first_roa_fault_;
-  std::string date_key_;  // as the file has it
+  std::string date_key_;     // as the file has it
   std::string unread_date_;  // why
   RpkiRecords records_;
 };
