@@ -32,6 +32,7 @@ The file has only addresses, and each is checked against the ranges of the new c
 systemd removes a runtime directory at every stop, so the unit now preserves it, and removes the socket itself. `systemd-analyze verify` accepts those lines, but they were not run under systemd.
 
 **The file is only a hint.** The first version hung at its start on a pipe, read a file of any size into memory, wrote through a link in place of its draft, and never repeated a failed write.
+It also walked the roster for each address. With a range of 16,384, a full list delayed the start by 18 s, and one of 55,000 addresses by over 60 s. Counting them instead takes about 1 s for either.
 
 | the file is | what happens |
 | --- | --- |

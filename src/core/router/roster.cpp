@@ -297,11 +297,15 @@ void Roster::call_back_listed(Instant now) {
   }
 }
 
-void Roster::call_back(const Address& caller, Instant now) {
-  const NeighborConfig* range = range_for(*parts_.settings.config, caller);
-  if (range == nullptr) return;
-  if (Neighbor* neighbor = recall(caller, range->session.asn, now))
-    neighbor->session().note_stale_routes_left(range->session.hold_time, now);
+// The ranges are still empty, so counting will do. make_room() would walk the roster each time.
+void Roster::call_back(const std::vector<Address>& callers, Instant now) {
+  std::map<Prefix, std::size_t> counts;
+  for (const Address& caller : callers) {
+    const NeighborConfig* range = range_for(*parts_.settings.config, caller);
+    if (range == nullptr || !range->enabled || by_address_.contains(caller)) continue;
+    if (++counts[*range->range] > range->most_in_range) continue;
+    add_caller(*range, caller, now).session().note_stale_routes_left(range->session.hold_time, now);
+  }
 }
 
 std::vector<Address> Roster::callers_that_hold_our_routes(Instant now) const {

@@ -33,9 +33,9 @@ class Roster : private NeighborObserver {
   // Makes an absent caller a neighbor again. Null unless a range for that AS has room for it.
   Neighbor* recall(const Address& address, Asn asn, Instant now);
   // After a start, these call the neighbors that may hold the last run's routes: all that the
-  // configuration lists with `graceful_restart = true`, and one that called from a range.
+  // configuration lists with `graceful_restart = true`, and those that called from a range.
   void call_back_listed(Instant now);
-  void call_back(const Address& caller, Instant now);
+  void call_back(const std::vector<Address>& callers, Instant now);
   // Those for which the next run should do that.
   [[nodiscard]] std::vector<Address> callers_that_hold_our_routes(Instant now) const;
   // Lets a caller that has lost its place call again. False if it has no penalty.

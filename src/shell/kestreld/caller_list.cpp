@@ -47,10 +47,11 @@ void CallerList::call_back() {
                          error ? error.message() : error_text()));
     return;
   }
+  std::vector<Address> callers;
   for (std::string line; std::getline(file, line);) {
-    if (const auto address = Address::parse(line))
-      router_.roster().call_back(*address, Clock::now());
+    if (const auto address = Address::parse(line)) callers.push_back(*address);
   }
+  router_.roster().call_back(callers, Clock::now());
 }
 
 void CallerList::follow(const Neighbor& neighbor) {

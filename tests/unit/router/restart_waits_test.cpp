@@ -96,8 +96,9 @@ TEST_F(RestartWaits, TheNextRunCallsARangesLastCallers) {
   start_with_a_route();
   std::vector<Address> listed = rig->router.roster().callers_that_hold_our_routes(rig->now);
   listed.push_back(Address::ipv4(0x100));  // which is in no range
+  listed.push_back(Address::ipv4(9));      // for which the range has no room
   start();
-  for (const Address& caller : listed) rig->router.roster().call_back(caller, rig->now);
+  rig->router.roster().call_back(listed, rig->now);
   rig->run();
   expect_calls_for_our_restart_time();
 }
