@@ -11,7 +11,7 @@ A next hop in the subnet of the sender's own link is not remembered, since that 
 
 **Test:** `tests/system/kernel/test_reset_revives_a_lost_next_hop.py`.
 
-**Cost:** Whoever replaces specific routes by a default on purpose can no longer use a reset. A route that covers the routers' addresses does it at once.
+**Cost:** Whoever replaces specific routes by a default on purpose can no longer use a reset. A route that covers the routers' addresses does it at once, and so does a restart.
 At most 4,096 next hops are remembered while they lack a route or a session, so that a neighbor cannot fill the memory.
 
 **An earlier patch** did this only for iBGP, and never freed a place among the 4,096.
@@ -25,5 +25,8 @@ It passed the marked test. But it makes every reflected route unusable on a rout
 Of the 62 other cases that were run, which have iBGP and a default route in their files, the two of `test_plan_changes_resolution.py` failed for that.
 A fresh daemon sees the same host and the same UPDATE in both networks, so no rule can be right for both.
 
-**The fix for the restart** gives it the memory. The next hops that have had a specific route are kept in a file beside the control socket, which the service now preserves. A reboot that empties `/run` still forgets them.
-Nexthop objects could have held them, but a stop promises to leave none. The test is in `test_next_hops_are_known_not_guessed.py`.
+**A second attempt at the restart** kept the next hops that had had a specific route in a file beside the control socket ([the patch](../experiments/next-hops-file.patch)). It passed the marked test, and was taken out again.
+On a router whose specific route had been replaced by a working default, the routes then stayed out of use through every later restart, where e0211dd8 used them again.
+A restarted daemon must rebuild its table from its configuration and fresh sessions alone, and the file's only effect was to keep routes out. `test_next_hops_are_known_not_guessed.py` now tests that.
+
+So the restart is **still open**, and `test_restart_revives_a_lost_next_hop` is marked. A probe that the default route answers with "unreachable" would be a fact, and needs no memory. It has not been tried.

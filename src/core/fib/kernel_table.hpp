@@ -115,7 +115,6 @@ class KernelTable : public TableObserver {
   [[nodiscard]] std::optional<std::string_view> rule_against(PrefixId id) const;
 
   [[nodiscard]] const Resolver& resolver() const { return resolver_; }
-  void remember_routed(const Address& hop) { resolver_.remember_routed(hop); }
   void note_arp_answers(const std::map<Gateway, bool>& answers);
   // The sources whose routes must be decided again. Call it after advance().
   std::set<Slot> take_changed_costs() { return resolver_.take_changed_costs(); }

@@ -6,8 +6,7 @@
 namespace kestrel {
 namespace {
 
-constexpr std::size_t most_remembered = 4096;  // or a neighbor could fill the memory
-constexpr std::size_t most_sought = 32;        // or its link with ARP requests
+constexpr std::size_t most_sought = 32;  // or a neighbor could fill its link with ARP requests
 
 // As 0.0.0.0/1 and 2000::/3 are.
 bool is_by_part_of_a_default(const NetworkView& view, const Address& address,
@@ -44,7 +43,6 @@ std::shared_ptr<const NextHopCosts> Resolver::add_source(Slot source, const Send
 void Resolver::revive(const Address& address) {
   once_routed_.erase(address);
   fallen_.erase(address);
-  ++revision_;
 }
 
 bool Resolver::move_source(Slot source, unsigned link) {
@@ -72,30 +70,14 @@ void Resolver::remove_source(Slot source) {
 }
 
 // The subnet of the sender's own link comes and goes with its session, and so says nothing.
-bool Resolver::was_routed(const Address& hop, const Resolution& resolution) const {
-  return hop.is_routable() && !resolution.was_on_senders_link &&
-         (resolution.is_specific || fallen_.contains(hop));
-}
-
 void Resolver::remember_routed_hops(Slot source) {
+  constexpr std::size_t most = 4096;  // or a neighbor could fill the memory
   for (const auto& [hop, resolution] : known_) {
-    if (hop.source == source && was_routed(hop.address, resolution) &&
+    if (hop.source == source && hop.address.is_routable() && !resolution.was_on_senders_link &&
+        (resolution.is_specific || fallen_.contains(hop.address)) && once_routed_.size() < most &&
         !has_another_source_at(sources_, hop.address, source))
-      remember_routed(hop.address);
+      once_routed_.insert(hop.address);
   }
-}
-
-void Resolver::remember_routed(const Address& hop) {
-  if (once_routed_.size() < most_remembered) once_routed_.insert(hop);
-}
-
-std::set<Address> Resolver::routed_hops() const {
-  std::set<Address> hops = once_routed_;
-  for (const auto& [hop, resolution] : known_) {
-    if (hops.size() >= most_remembered) break;
-    if (was_routed(hop.address, resolution)) hops.insert(hop.address);
-  }
-  return hops;
 }
 
 std::set<Gateway> Resolver::sought_gateways() const {

@@ -81,13 +81,10 @@ class Resolver {
   // the source's offers must then be resolved again, which brings back those still in use.
   bool forget_surplus(Slot source, std::size_t routes);
 
-  // It grows whenever the answers to the next two may change.
+  // It grows whenever sought_gateways() may change.
   [[nodiscard]] std::uint64_t revision() const { return revision_; }
-  // Those that are to take no default route after a restart, by remember_routed().
-  [[nodiscard]] std::set<Address> routed_hops() const;
   // Where internal neighbors' strays may be. One that answers ARP there resolves to that.
   [[nodiscard]] std::set<Gateway> sought_gateways() const;
-  void remember_routed(const Address& hop);
   bool note_arp_answer(const Gateway& gateway, bool answers);  // true if refresh() must follow
 
   // For a handover. One with a specific route counts as fallen, in case it loses that in the pause.
@@ -123,7 +120,6 @@ class Resolver {
   [[nodiscard]] bool has_fallen(const Address& hop) const {
     return fallen_.contains(hop) || once_routed_.contains(hop);
   }
-  [[nodiscard]] bool was_routed(const Address& hop, const Resolution& resolution) const;
   void remember_routed_hops(Slot source);
   void forget_hops(Slot source);
   void resolve(const OfferedHop& hop, Resolution& resolution);

@@ -81,8 +81,6 @@ void KernelLink::take_over_kernel(const FibConfig& fib, const Handover& handover
   table_ = &router_.use_kernel_table(view_, fib);
   table_->take_ids_from(ownership.range());
   next_hop_search_.emplace(loop_, *table_);
-  next_hop_file_.emplace(loop_, *table_, router_.config());
-  if (!handover) next_hop_file_->load();
   writer_ = std::make_unique<kernel::WriterThread>(
       loop_, fib, [this](const KernelOutcome& outcome) { table_->finish_batch(outcome); });
   if (!handover && !router_.config().restarts_gracefully) return;
@@ -287,7 +285,6 @@ void KernelLink::write() {
   if (table_ == nullptr) return;
   if (gateway_news_ && !router_.is_recovering()) gateway_news_.reset();
   follow_roster();
-  if (next_hop_file_) next_hop_file_->follow_table();
   if (next_hop_search_) next_hop_search_->follow_table();
   for (KernelBatch batch; !(batch = table_->take_batch()).empty();) {
     if (!has_had_routes_ && !std::ranges::all_of(batch.routes, &RouteRequest::is_auxiliary)) {
@@ -368,7 +365,6 @@ void KernelLink::tag_if_blank() {
 }
 
 void KernelLink::stop(bool keeps_forwarding) {
-  if (next_hop_file_) next_hop_file_->save();
   watcher_.reset();
   writer_.reset();
   if (ownership_ && !keeps_forwarding) clean_kernel(*ownership_);

@@ -5,7 +5,6 @@
 
 #include "core/router/warm_up.hpp"
 #include "shell/kestreld/link_lookup.hpp"
-#include "shell/kestreld/next_hop_file.hpp"
 #include "shell/kestreld/next_hop_search.hpp"
 #include "shell/netlink/ownership.hpp"
 #include "shell/netlink/watcher.hpp"
@@ -89,7 +88,6 @@ class KernelLink : private NeighborObserver {
   std::unique_ptr<kernel::WriterThread> writer_;
   std::unique_ptr<kernel::Watcher> watcher_;
   std::optional<kernel::Sampler> gateway_news_;  // during a graceful restart
-  std::optional<NextHopFile> next_hop_file_;
   std::optional<NextHopSearch> next_hop_search_;
   std::optional<WarmUp> warm_up_;
   EventLoop::Timer warm_up_timer_{loop_, [this] { warm_up(); }};

@@ -1,10 +1,12 @@
-"""What the host's routes cannot say of a next hop, an earlier run or ARP does."""
+"""What the host's routes cannot say of a next hop, ARP does, and never an earlier run."""
+
+from collections.abc import Callable
 
 import pytest
 
 from harness.border import end_table, via
 from harness.cable import Cable
-from harness.kernel import gateway_to
+from harness.kernel import gateway_to, kernel_prefixes
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker, start_with
@@ -15,8 +17,9 @@ from harness.waiting import wait_equal, wait_for
 PREFIX, ADDRESS, EXIT, DEFAULT_GATEWAY = "20.0.0.0/24", "20.0.0.1", "172.16.0.9", "10.0.0.254"
 
 
-@pytest.mark.parametrize("is_damaged", [False, True])
-def test_a_next_hop_that_is_lost_after_a_crash(network: Network, is_damaged: bool) -> None:
+@pytest.mark.parametrize("end", [Kestrel.stop, Kestrel.kill])
+def test_a_new_run_uses_a_default_that_has_replaced_a_specific_route(
+        network: Network, end: Callable[[Kestrel], None]) -> None:
     kestrel = Kestrel(network)
     kestrel.more_config = "[fib]\n"
     kestrel.host.ip(f"route add default via {DEFAULT_GATEWAY}", f"route add {EXIT} via 10.0.0.9")
@@ -25,23 +28,14 @@ def test_a_next_hop_that_is_lost_after_a_crash(network: Network, is_damaged: boo
     def start() -> None:
         start_with(kestrel, reflector)
         reflector.announce(PREFIX, path=[64510], more=via(EXIT))
-        reflector.announce("21.0.0.0/24", path=[64510], more=via("172.16.0.10"))
         end_table(reflector)
-        wait_equal(lambda: kestrel.neighbor(reflector)["received"], 2)
+        wait_equal(lambda: kernel_prefixes(kestrel.host), {PREFIX})
 
     start()
-    file = kestrel.socket.with_name(kestrel.socket.name + ".next-hops")
-    wait_equal(lambda: file.exists() and file.read_text(), f"{EXIT}\n")
-    kestrel.kill()
     kestrel.host.ip(f"route del {EXIT}")
-    if is_damaged:
-        file.write_text("172.16.")
+    wait_equal(lambda: kernel_prefixes(kestrel.host), set())
+    end(kestrel)
     start()
-    assert set(kestrel.routes()) == {"21.0.0.0/24", *[PREFIX] * is_damaged}
-    if is_damaged:
-        wait_for(lambda: ".next-hops:1: not an IP address" in kestrel.log() or None, "the warning")
-    kestrel.host.ip(f"route add {EXIT} via 10.0.0.9")
-    wait_equal(lambda: gateway_to(kestrel.host, ADDRESS), "10.0.0.9")
 
 
 @pytest.mark.parametrize("has_default", [False, True])

@@ -5,6 +5,7 @@ import time
 from harness import wire
 from harness.kernel import gateway_to
 from harness.kestrel import Kestrel
+from harness.known_bugs import known_bug, symptom
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
@@ -36,7 +37,8 @@ def check(network: Network, resets: bool, restarts: bool = False) -> Kestrel:
         provider.announce(PREFIX, path=(64501, 64510))
     reflector.send(update)
     time.sleep(5)
-    assert gateway_to(kestrel.host, ADDRESS) == provider.address
+    with symptom():
+        assert gateway_to(kestrel.host, ADDRESS) == provider.address
     return kestrel
 
 
@@ -50,5 +52,6 @@ def test_reset_revives_a_lost_next_hop_control(network: Network) -> None:
     check(network, resets=False)
 
 
+@known_bug("bug 503, since a fresh daemon cannot know what the IGP once had")
 def test_restart_revives_a_lost_next_hop(network: Network) -> None:
     check(network, resets=False, restarts=True)
