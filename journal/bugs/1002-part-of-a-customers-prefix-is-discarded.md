@@ -10,5 +10,16 @@ If the customer is at another of our routers, that router would send the packets
 
 **Test:** `tests/system/kernel/test_own_routes_discard_no_traffic.py`.
 
+**Loops that the first fix made,** each seen on real daemons where e0211dd8 discarded:
+
+| the wider route led | who sent the packets back | now |
+| --- | --- | --- |
+| to a sibling | the sibling, by our part | a sibling counts as another of our routers |
+| through a third router to one that originates the part | the third, which preferred our part | the next hop must be on our link |
+| by multipath to two routers, of which one originates the part | the other | every sharer must originate it |
+| to a customer that accepts the part from us | the customer, for addresses without a longer route there | **still open**. The part would have to be kept from that one neighbor. The manual says to use an export rule |
+
+The second rule also discards between adjacent routers whose next hops are loopbacks, since nothing tells those from distant ones. The tests are in `test_own_routes_make_no_loops.py`.
+
 **Tried and dropped:** forwarding by the customer's route when we originate the very same prefix. It worked with real packets. But any customer that announced one of our prefixes then drew its unused space,
 and the simulator's check that an own route wins in the kernel failed in 50 of 160 seeds. The manual says that case is discarded.

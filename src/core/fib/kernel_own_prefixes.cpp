@@ -43,6 +43,21 @@ void KernelTable::for_each_forwarding(const Choice& choice,
   }
 }
 
+// Our other routers follow our longer route, unless they originate that prefix too. So the packets
+// may go only to one that does, and only if no further router lies on the way.
+bool KernelTable::cannot_send_back(Route wider, PrefixId own) {
+  const Relationship from = wider.source().relationship;
+  if (from != Relationship::internal && from != Relationship::sibling) return true;
+  has_cover_at_another_router_ = true;
+  const std::optional<Route> its_own = selection_.choice_for(own).offered_by(wider.slot());
+  if (!its_own || !its_own->is_accepted() || address_of(*its_own) != address_of(wider))
+    return false;
+  const OfferedHop hop = next_hop_of(wider);
+  const std::optional<Gateway> gateway = resolver_.gateway(hop);
+  return its_own->is_senders_own() && gateway &&
+         (gateway->address == hop.address || gateway->address == hop.link_local);
+}
+
 // Whether the nearest wider route in the kernel takes its packets to a customer.
 bool KernelTable::is_in_a_customers_route(PrefixId id) {
   const Prefix own = selection_.prefixes().prefix(id);
@@ -54,17 +69,17 @@ bool KernelTable::is_in_a_customers_route(PrefixId id) {
     const std::optional<Route> route = choice ? choice->forwarded() : std::nullopt;
     if (!route || route->is_own() || install_.declined(selection_, *choice) != 0) continue;
     if (!leads_to_a_customer(*route) || is_like_a_default(wider)) return false;
-    // Another router of ours would send them back by our route, unless it has one of its own.
-    const std::optional<Route> its_own = selection_.choice_for(id).offered_by(route->slot());
-    const bool is_delivered = route->source().relationship != Relationship::internal ||
-                              (its_own && address_of(*its_own) == address_of(*route));
+    const bool is_delivered =
+        std::ranges::all_of(choice->ecmp_set(config_.multipath),
+                            [&](Route sharer) { return cannot_send_back(sharer, id); });
     if (is_delivered && config_.discard_unused != true) return true;
     if (!asks_to_discard(id) && !std::exchange(has_warned_of_customer_, true)) {
       events_.log(fmt::format(
           "kernel: our prefix {} lies in a customer's {}, and its packets are discarded {}",
           to_string(own), to_string(wider),
           is_delivered ? "because of discard_unused"
-                       : "until the customer's router originates it too"));
+                       : "here, since another router could send them back; originate it only on "
+                         "the customer's routers"));
     }
     return false;
   }
@@ -105,6 +120,10 @@ void KernelTable::reassess_own_within(PrefixGroup wider) {
       assess({id, within});
     }
   }
+}
+
+void KernelTable::reassess_own() {
+  for (PageId id = 0; id < pages_.size(); ++id) assess({id, pages_[id].own});
 }
 
 void KernelTable::warn_of_guess(const Prefix& own, bool discards) {

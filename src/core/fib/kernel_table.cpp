@@ -202,6 +202,7 @@ PrefixGroup KernelTable::find(const Prefix& prefix) const {
 void KernelTable::follow_resolver() {
   const std::vector<Slot> affected = resolver_.refresh();
   if (pool_.follow_resolver() || !affected.empty()) reassess_all();
+  if (has_cover_at_another_router_) reassess_own();
   for (const Slot source : affected) events_.resolution_changed(source);
 }
 
@@ -330,6 +331,7 @@ void KernelTable::offer_changed(const OfferChange& change) {
   // An offer that carries a share of the traffic may have gone, though the installed one stays.
   if (config_.multipath > 1) {
     assess(group);
+    if (has_cover_at_another_router_) reassess_own_within(group);
     return;
   }
   Page& page = grow_to(group.page);

@@ -246,9 +246,11 @@ class KernelTable : public TableObserver {
   // Visits the parts of a choice that we originate, each with the routes that the kernel goes by.
   void for_each_forwarding(const Choice& choice,
                            const std::function<void(const Choice&)>& visit) const;
+  bool cannot_send_back(Route wider, PrefixId own);
   bool is_in_a_customers_route(PrefixId id);
   PrefixMask left_to_wider_routes(PrefixGroup own);
   void reassess_own_within(PrefixGroup wider);
+  void reassess_own();
   void warn_of_guess(const Prefix& own, bool discards);
   [[nodiscard]] bool asks_to_discard(PrefixId id) const;  // for an own prefix
 
@@ -260,6 +262,7 @@ class KernelTable : public TableObserver {
 
   [[nodiscard]] bool has_room() const;
   std::optional<PathId> wanted_path(const Choice& choice, PathId before);
+  void write_prefixes(PrefixGroup group, KernelBatch& batch, Flight& flight);
   void write_choice(const Choice& choice, KernelBatch& batch, Flight& flight);
   void write_places(const Choice& choice, PrefixMask places, KernelBatch& batch, Flight& flight);
   void request(const Prefix& prefix, PathId before, PathId after, bool doubtful,
@@ -299,7 +302,8 @@ class KernelTable : public TableObserver {
   InstallRules install_{config_.install, nullptr};
   std::shared_ptr<const RoaTable> roas_;
   std::map<Slot, std::shared_ptr<GuardedPrefixes>> guarded_;
-  std::set<bool> guesses_logged_;  // by their outcome
+  std::set<bool> guesses_logged_;             // by their outcome
+  bool has_cover_at_another_router_ = false;  // around an own prefix, now or earlier
   bool has_warned_of_customer_ = false;
   bool must_survey_ = false;
   bool must_review_exemptions_ = false;

@@ -3,10 +3,13 @@
 namespace kestrel {
 namespace {
 
-void add_own_routes(const Contest& all, Columns& columns) {
+// Those that we, a sibling or a customer originate. Their routers may forward by ours.
+void add_own_routes(const Contest& all, const Table& table, PrefixId prefix, Columns& columns) {
   for (Column column = 0; std::cmp_less(column, all.offers().size()); ++column) {
-    const Offer offer = all.offers()[column];
-    if (!offer.is_tailed() && offer.attributes().path().empty()) columns.push_back(column);
+    const Route route{table, all.id_at(column), prefix};
+    const Relationship from = route.source().relationship;
+    const bool takes_ours = from == Relationship::sibling || from == Relationship::customer;
+    if (route.path().empty() || (takes_ours && route.is_senders_own())) columns.push_back(column);
   }
 }
 
@@ -49,7 +52,7 @@ std::optional<Route> Choice::backup(unsigned most_paths) const {
   Columns taken =
       choose_ecmp_set(all.offers(), table_->sources, all.column_of(installed_id()), most_paths);
   if (best_learned_) {
-    add_own_routes(all, taken);
+    add_own_routes(all, *table_, first_of(group_), taken);
     return route_for(all.id_at(best_among(all.offers(), table_->sources, taken)));
   }
   const Column next = best_among(all.offers(), table_->sources, taken);
@@ -77,7 +80,7 @@ std::optional<Route> Choice::backup(unsigned most_paths) const {
 Choice Choice::without_own_routes() const {
   const Contest all = contest();
   Columns own;
-  add_own_routes(all, own);
+  add_own_routes(all, *table_, first_of(group_), own);
   Choice learned = *this;
   learned.best_learned_ = all.id_at(best_among(all.offers(), table_->sources, own));
   return learned;

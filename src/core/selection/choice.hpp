@@ -27,7 +27,7 @@ class Choice {
   // What would be installed without those. If they are all one neighbor's, it is another
   // neighbor's route where there is one. See also backup_at_another_router().
   [[nodiscard]] std::optional<Route> backup(unsigned most_paths = 1) const;
-  // The choice that there would be if no router of our AS originated these prefixes.
+  // The choice that there would be without the routes that we, a sibling or a customer originate.
   [[nodiscard]] Choice without_own_routes() const;
 
   [[nodiscard]] std::optional<Route> offered_by(Slot source) const {

@@ -37,6 +37,10 @@ class Route {
     std::ranges::copy(words_in(parts_of(label).tail), std::back_inserter(path));
     return path;
   }
+  // Whether it began in the AS of the neighbor that sent it.
+  [[nodiscard]] bool is_senders_own() const {
+    return std::ranges::all_of(path(), [&](std::uint32_t asn) { return Asn{asn} == source().asn; });
+  }
   [[nodiscard]] GivenHop next_hop() const { return source().next_hop_of(offer()); }
   // The metric of the host's route to the next hop.
   [[nodiscard]] std::uint32_t cost() const { return source().cost_of(offer()); }

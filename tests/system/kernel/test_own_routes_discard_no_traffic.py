@@ -96,7 +96,7 @@ def test_a_colleagues_customer_gets_the_part_once_it_cannot_loop(network: Networ
     start_with(far, customer)
     customer.announce(block)
     end_table(customer)
-    wait_for(lambda: "originates it too" in near.log() or None, "the warning")
+    wait_for(lambda: "could send them back" in near.log() or None, "the warning")
     wait_gateway(far, address, near)
     wait_gateway(near, address, None)
     far.ctl("announce", part)
