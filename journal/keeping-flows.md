@@ -27,7 +27,19 @@ That costs time. From a withdrawal or an announcement to the new route, on a hea
 | 16 | 0.8 ms | 19.5 ms |
 | 64 | 2.4 ms | 14.2 ms |
 
-A batch therefore ends at its first such group, so that a failover never waits behind hundreds.
+Those figures are for one group. In a farm of 16 servers and 1,000 services, each on 8 of them, there are 964 groups, and scattered buckets take up to 40 ms a group. Two limits keep that from delaying repairs:
+
+- A batch has at most one modeled group. At first a batch ended only after a page of 64 prefixes, and a failover waited for four such batches.
+- Wrong routes wait for at most 32 modeled groups, and the rest get plain ones. A lost session and a return leave no route wrong, so they keep every flow.
+
+| seconds, two runs on a busy machine | e0211dd8 | without the limits | with them |
+| --- | --- | --- | --- |
+| a server withdraws its 502 services | 0.10, 0.13 | 19.9, 23.3 | 1.2, 0.8 |
+| a session is lost during such a withdrawal | 0.08, 0.08 | 0.79, 0.71 | 0.06, 0.10 |
+| servers announce 20 ms apart, until all have their shares | 1.1, 1.1 | 30, 32 | 34, 50 |
+
+The last row is **still open**. Every route forwards meanwhile, but over fewer servers, and other routes' backups wait too.
+A rate limit of 20 groups a second, with a burst of 256, was tried first. It gained nothing (21 s), since Linux made them hardly faster than that.
 
 ## Weights
 
@@ -44,9 +56,13 @@ Without that, each flap would leave another group behind. Since each group is a 
 
 ## Result
 
-With 6,000 flows and each server leaving in turn, none of the other flows moved with 4 servers, nor with 8 in six runs of seven. The seventh showed 2% once. It ran at idle priority under a load of 450,
-and the script takes a sample that may span a change. That is the likely cause, but it was not traced. About 140 random changes among 3, 8 and 24 servers, sampled only once the daemon had settled, moved none.
+With 6,000 flows and each server leaving in turn, none of the other flows moved with 4 servers, nor with 8 in six runs of seven. The seventh showed 2% once, at idle priority under a load of 450.
+The script accepts a sample that a server's return overlaps, and then blames that server's flows on the next change. Returns made on purpose during a sample gave 2 to 12%, all of them flows that went to the returned server,
+and a settled sample gave 0% each time. The first run's samples were not kept. About 140 random changes among 3, 8 and 24 servers, sampled only once the daemon had settled, moved none.
 An upgrade from e0211dd8 moved none either.
+Nor did 12 losses of two servers at once by BFD, among 4 and 8, or the 24 returns after them.
+
+Five providers with 900,000 routes each and 30,000 random changes came to 68 groups, against 26 at e0211dd8, and to 11 against 1 once all routes were back. Failover took 5 ms against 6.
 
 Failover with 900,000 routes is as it was. These are three alternating runs of `bench/forwarding` on three cores of a busy machine, in milliseconds.
 

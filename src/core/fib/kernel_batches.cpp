@@ -53,6 +53,7 @@ KernelBatch KernelTable::take_batch() {
        has_room() && groups < groups_in_a_slice && batch.routes.size() < routes_in_a_batch;
        ++groups) {
     const auto next = backlog_.take();
+    if (!next || next->first == Chore::grooming) pool_.note_no_route_is_wrong();
     if (!next) break;
     auto [chore, group] = *next;
     Page& page = pages_[group.page];
@@ -64,10 +65,7 @@ KernelBatch KernelTable::take_batch() {
       group.prefixes &= page.behind;
     }
     page.stale &= ~group.prefixes;
-    const auto write = [&](const Choice& choice) { write_choice(choice, batch, flight); };
-    selection_.for_each_choice(group, [&](const Choice& choice) {
-      is_originated(choice) ? for_each_forwarding(choice, write) : write(choice);
-    });
+    write_prefixes(group, batch, flight);
     if (pool_.has_unwritten_modeled_group()) break;
   }
   flight.nexthops = batch.nexthops = pool_.take_requests();
@@ -88,6 +86,17 @@ std::optional<PathId> KernelTable::wanted_path(const Choice& choice, PathId befo
   const PathId path = pool_.path_for(wanted_hops(choice), backup.transform(next_hop_of),
                                      branches_.find(*best, backup), before);
   return path == PathId::none ? std::nullopt : std::optional{path};
+}
+
+void KernelTable::write_prefixes(PrefixGroup group, KernelBatch& batch, Flight& flight) {
+  const auto write = [&](const Choice& choice) { write_choice(choice, batch, flight); };
+  selection_.for_each_choice(group, [&](const Choice& choice) {
+    if (config_.multipath > 1 && pool_.has_unwritten_modeled_group()) {
+      assess(choice);  // which queues it for a later batch
+      return;
+    }
+    is_originated(choice) ? for_each_forwarding(choice, write) : write(choice);
+  });
 }
 
 void KernelTable::write_choice(const Choice& choice, KernelBatch& batch, Flight& flight) {

@@ -56,8 +56,13 @@ NexthopPool::Descent NexthopPool::choose_layout(Team& hops, PathId before, Slot 
                         std::ranges::all_of(old.hops.ecmp_set(), &Hop::alive);
     if (!undoes || !path_ids_.contains(hops)) hops.layout = layout_after(old.hops.layout, old.hops);
   }
-  if (has_any && !path_ids_.contains(hops) && !can_afford_another_layout(payer))
-    hops.layout = first->first.layout;
+  if (path_ids_.contains(hops)) return descent;
+  const bool must_hurry =
+      descent.model != no_nexthop && ++modeled_in_haste_ > most_modeled_in_haste;
+  if (must_hurry || (has_any && !can_afford_another_layout(payer))) {
+    hops.layout = has_any ? first->first.layout : Layout::fresh;
+    return {};
+  }
   return descent;
 }
 

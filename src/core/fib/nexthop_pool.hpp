@@ -56,6 +56,8 @@ class NexthopPool {
   static constexpr std::size_t most_hops = 2048;    // of one neighbor that have objects
   static constexpr std::size_t most_groups = 4096;  // that one neighbor pays for
   static constexpr std::size_t most_latches = 128;  // those of closed paths too
+  // Wrong routes wait for so many modeled groups. Then their flows move instead.
+  static constexpr std::size_t most_modeled_in_haste = 32;
   static constexpr PathId first_inherited{std::to_underlying(PathId::unreachable) + 1};
 
   struct InheritedPath {
@@ -140,6 +142,7 @@ class NexthopPool {
   [[nodiscard]] bool has_requests() const;
   // One that takes the kernel milliseconds to make, during which a failover would wait.
   [[nodiscard]] bool has_unwritten_modeled_group() const;
+  void note_no_route_is_wrong() { modeled_in_haste_ = 0; }
   // Drops the paths that no route uses any more. True if routes may now want other paths.
   bool collect();
   // The requests that move groups to their backups. They go before all the others.
@@ -271,6 +274,7 @@ class NexthopPool {
   std::map<Slot, Spending> spending_;
   std::map<unsigned, std::size_t> crowded_;  // the links, with the table's size when they became so
   std::size_t changes_since_review_ = 0;
+  std::size_t modeled_in_haste_ = 0;  // since no route was wrong
   std::size_t routes_at_review_ = 0;
   bool replacements_walk_ = true;
   bool has_denied_ = false;

@@ -360,6 +360,49 @@ TEST(KernelTable, RoutesThatLoseAnEcmpMemberAndRegainItShareOneGroupAgain) {
   }
 }
 
+// Each takes Linux milliseconds to make, and a failover waits for the batches in flight.
+TEST(KernelTable, ABatchHasAtMostOneModeledGroup) {
+  Router router{3, 3};
+  for (Slot source = 1; source <= 3; ++source) router.offer(source, 0, 3);
+  router.settle();
+  for (Slot source = 1; source <= 3; ++source) router.offer(source, source - 1, source, false);
+  while (router.submit()) {
+    EXPECT_LE(std::ranges::count_if(router.submitted.back().nexthops,
+                                    [](const auto& each) { return each.model != no_nexthop; }),
+              1);
+    router.complete();
+  }
+  EXPECT_EQ(router.kernel.groups.size(), 3);
+}
+
+TEST(KernelTable, WithdrawalsWaitForFewModeledGroupsButAReturnMovesNoFlow) {
+  constexpr PrefixId count = 60;
+  Router router{count, 8};
+  for (Slot slot = neighbors + 1; slot <= 8; ++slot) {
+    router.table.sources.push_back({.address = address_of(slot)});
+    router.fib.source_up(slot, {.address = address_of(slot)});
+  }
+  router.offer(1, 0, count);
+  router.offer(2, 0, count);
+  for (PrefixId id = 0; id < count; ++id) {
+    for (const unsigned place : SetBits{PrefixMask{id + 1}})
+      router.offer(static_cast<Slot>(3 + place), id, id + 1);
+  }
+  router.settle();
+  const auto modeled_groups_after = [&](bool offers) {
+    router.offer(1, 0, count, offers);
+    std::size_t modeled = 0;
+    for (; router.submit(); router.complete()) {
+      for (const NexthopRequest& request : router.submitted.back().nexthops)
+        modeled += request.model != no_nexthop ? 1 : 0;
+    }
+    return modeled;
+  };
+  EXPECT_EQ(modeled_groups_after(false), NexthopPool::most_modeled_in_haste);
+  EXPECT_EQ(modeled_groups_after(true), count);
+  EXPECT_EQ(modeled_groups_after(false), NexthopPool::most_modeled_in_haste);
+}
+
 TEST(KernelTable, TrafficLeavesASuspectLinkAndReturnsToIt) {
   Router router{2};
   router.offer(1, 0, 2);
