@@ -1,4 +1,4 @@
-# Two distant reflectors that each prefer the other's copy flap in step
+# Two distant reflectors that each prefer the other's copy flap in step (open)
 
 **Found by.** A model testing the fix of [923](923-next-hop-self-spares-make-a-loop.md). It is older than that fix, but version 0.3.1 came to rest after 8 changes.
 
@@ -16,10 +16,19 @@
 
 So it leaves ADD-PATH as it was, and the plain case still flaps for about half a minute. It was not kept.
 
-**Fix.** The choice itself was wrong: the cost to a reflector that is its own next hop is only a part of the cost to the exit. So a route never loses to its own copy, which has the same originator and a cluster list that ends with the route's.
-One stable state is left, and no timer is involved. In each of the three cases, a prefix's best route changes once. Where reflectors leave the next hop alone, the copy has always lost, so nothing changes there.
+**A second attempt.** With [this patch](../experiments/a-route-beats-its-copy.patch), a route never loses to its own copy, which has the same originator and a cluster list that ends with the route's.
+One stable state is left, and in all three cases each prefix's best route changes once. But the rule departs from RFC 4456 §9, and the other reflector may follow the RFC. That one then always takes our copy, and packets loop for good if our way to the client leads through it.
 
-**Cost.** This departs from the order of RFC 4456 §9. By reasoning, a reflector that follows the RFC still takes our copy, and packets loop if our way to the client leads through it. Before, that was one of the two stable states.
-Two reflectors that are nearer to each other than to two different clients are not helped, which is the known oscillation of RFC 3345.
+[A script](../experiments/reflectors_in_a_line.py) puts the three routers in a line, in the stable state that works, and upgrades the far reflector from e0211dd8. Each case was run once.
 
-**Test.** `tests/system/routes/test_distant_reflectors_flap_in_step.py` has lost its mark, and has all three cases. The test of 923 now gives the other reflector another client's route.
+| the near reflector | with the patch | without it |
+| --- | --- | --- |
+| has the patch too, or is the same build | packets leave | packets leave |
+| runs e0211dd8 | they loop | they leave |
+| runs BIRD | they loop | they leave |
+
+So an upgrade could turn a working network into a lasting loop, and the patch was taken out again.
+
+**Only thought about.** The rule could be kept to cases where the ways to the two next hops begin with different gateways. But any router further along our way to the client may follow the RFC, prefer the copy, and reach its next hop through us. A router cannot know that from its own routes.
+
+**Test.** `tests/system/routes/test_distant_reflectors_flap_in_step.py` is marked, and showed the bug in 20 of 20 runs. The test of 923 fails with the second patch, since it requires the nearer copy to win.

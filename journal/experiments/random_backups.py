@@ -1,6 +1,6 @@
 """Counts the prefixes that loop or flap in random networks with `send_backup` and random rules.
 
-From the root: PYTHONPATH=tests/system python3 -m pytest -p conftest -n 8 -rP THIS_FILE
+Copy it into tests/system, and give it to `pytest -n 8 -rP`.
 """
 
 import itertools

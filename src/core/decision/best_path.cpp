@@ -81,23 +81,6 @@ Contenders eligible_among(Offers offers, Sources sources, const Columns& without
   return all;
 }
 
-RouterId originator_of(Offer offer, Sources sources) {
-  return offer.attributes().originator().value_or(sources[offer.source()].id);
-}
-
-// Whether it is another of `among` that has come round by further reflectors. It can win only if
-// one of them has made itself the next hop, and two that do so would each prefer the other's copy.
-bool is_detour(Offer offer, const Contenders& among, Offers offers, Sources sources) {
-  const Offer::Words way = offer.attributes().cluster_list();
-  return !way.empty() && std::ranges::any_of(among, [&](const Contender& one) {
-    const Offer other = offers[one.column];
-    const Offer::Words start = other.attributes().cluster_list();
-    return start.size() < way.size() && is_internal(other, sources) &&
-           originator_of(other, sources) == originator_of(offer, sources) &&
-           std::ranges::equal(start, way.last(start.size()));
-  });
-}
-
 Outcome compare_after_med(Sources sources, Offer one, Offer other) {
   using enum DecisionStep;
   // The lower value wins.
@@ -107,7 +90,7 @@ Outcome compare_after_med(Sources sources, Offer one, Offer other) {
   const auto from = [&](Offer it) -> const Source& { return sources[it.source()]; };
   const auto is_ibgp = [&](Offer it) { return is_internal(it, sources); };
   const auto distance = [&](Offer it) { return from(it).cost_of(it); };
-  const auto router = [&](Offer it) { return originator_of(it, sources); };
+  const auto router = [&](Offer it) { return it.attributes().originator().value_or(from(it).id); };
   const auto clusters = [](Offer it) { return it.attributes().cluster_list_length(); };
   const auto session = [&](Offer it) {  // several may go to one address
     return std::tuple{from(it).address, from(it).port, from(it).asn,
@@ -175,12 +158,8 @@ const char* to_string(DecisionStep step) {
 Column best_among(Offers offers, Sources sources, const Columns& without) {
   const Contenders all = eligible_among(offers, sources, without);
   if (all.empty()) return no_column;
-  Contenders survivors = survivors_of(all, std::ranges::min(all).order);
-  for (;;) {
-    const auto best = std::ranges::min_element(survivors, by_tie_breakers(offers, sources));
-    if (!is_detour(offers[best->column], survivors, offers, sources)) return best->column;
-    survivors.erase(best);
-  }
+  const Contenders survivors = survivors_of(all, std::ranges::min(all).order);
+  return std::ranges::min(survivors, by_tie_breakers(offers, sources)).column;
 }
 
 Columns choose_ecmp_set(Offers offers, Sources sources, Column best, unsigned most) {
@@ -200,8 +179,7 @@ Columns choose_ecmp_set(Offers offers, Sources sources, Column best, unsigned mo
     if (ecmp_set.size() < most && !offer.assessment().discards &&
         widest_reach_of(offer) == widest_reach_of(leader) &&
         may_share_after(compare_after_med(sources, offer, leader).step) &&
-        std::ranges::none_of(ecmp_set, is_same_router) &&
-        !is_detour(offer, equals, offers, sources)) {
+        std::ranges::none_of(ecmp_set, is_same_router)) {
       ecmp_set.push_back(one.column);
     }
   }
@@ -288,11 +266,9 @@ DecisionStep step_lost_at(Offers offers, Sources sources, Column best, Column lo
   const std::uint64_t difference = order ^ contender_for(offers[best], sources).order;
   if (difference == 0) {
     const Contenders survivors = survivors_of(eligible_among(offers, sources), order);
-    if (std::ranges::count(survivors, loser, &Contender::column) == 0) return DecisionStep::med;
-    const Outcome outcome = compare_after_med(sources, offers[loser], offers[best]);
-    return outcome.is_won() && is_detour(offers[loser], survivors, offers, sources)
-               ? DecisionStep::cluster_list
-               : outcome.step;
+    return std::ranges::count(survivors, loser, &Contender::column) == 0
+               ? DecisionStep::med
+               : compare_after_med(sources, offers[loser], offers[best]).step;
   }
   if (std::bit_floor(difference) == Rank::doubt) return DecisionStep::link;
   if (difference >= bit(Rank::preference_shift)) return DecisionStep::preference;

@@ -48,10 +48,6 @@ class PackedAttributes {
     if (!has(has_originator)) return std::nullopt;
     return RouterId{words_[offset_of(has_originator)]};
   }
-  [[nodiscard]] Words cluster_list() const {
-    if (!has(has_cluster_list)) return {};
-    return words_.subspan(offset_of(has_cluster_list) + 1, cluster_list_length());
-  }
   [[nodiscard]] std::uint32_t cluster_list_length() const {
     return has(has_cluster_list) ? words_[offset_of(has_cluster_list)] : 0;
   }

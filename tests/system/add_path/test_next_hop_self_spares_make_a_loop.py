@@ -1,6 +1,6 @@
 """A reflector that forwards by another sends it no path that leads back and could win there.
 
-Both export with `set_next_hop = "self"`, and are nearer to each other than to their own clients.
+Both export with `set_next_hop = "self"`, and are nearer to each other than to their common client.
 If the client's route went to the other reflector unchanged, each would forward to the other.
 """
 
@@ -40,7 +40,7 @@ def test_spare_for_the_reflector_in_use(network: Network, exports: str, preferen
                 for route in list(other.session.routes.values())]
     wait_equal(preferences_sent, [preference])
     other.announce(f"{PREFIX}#1", path=(64501,), more=via("172.16.0.1") | ranked | {
-        wire.ORIGINATOR_ID: wire.packed("10.9.9.9"),
+        wire.ORIGINATOR_ID: wire.packed(client.address),
         wire.CLUSTER_LIST: wire.packed(other.address)})
     wait_equal(lambda: gateway_to(kestrel.host, INSIDE), "10.0.0.101")
     kestrel.wait_settled()
