@@ -23,9 +23,11 @@ A released Kestrel at the border would send no proof in any case, so its custome
 With default settings, the tag was still believed from every iBGP neighbor. Now a neighbor whose OPEN no Kestrel could have sent is treated as if it had an `ours` that matches nothing.
 The test is `tests/system/routes/test_foreign_border_lets_a_tag_in.py`.
 
-Such an OPEN has neither of Kestrel's own capabilities, and either lacks extended messages or has a capability that Kestrel does not know. BIRD and FRR both offer enhanced route refresh.
+Such an OPEN has neither of Kestrel's own capabilities, and either has a capability that Kestrel does not know, or lacks extended messages although we offer catalogs. BIRD, FRR and GoBGP are of the first kind, and OpenBGPD 7.7 is of the second. ExaBGP is of neither, and passes for a Kestrel.
 
 **A wrong guess:** At first the absence of our two capabilities sufficed. Two of 14 seeds of the simulator's MED campaign then failed, since a Kestrel with `med = "standard"` and no catalogs has neither. Its customers were kept from our providers.
+
+**A second wrong guess:** Next, a lack of extended messages sufficed. But a Kestrel concedes them after five refusals, unless the other end offers catalogs. Behind a proxy that refused such OPENs, both e0211dd8 and this version came up that way beside a router with `route_groups = false`, and their customers were kept from its providers.
 
 **Left:** A router whose OPEN lacks four-byte ASes is still believed. The simulator makes such OPENs out of Kestrels' and expects their tags to count, and its model was not changed for so old a router.
 

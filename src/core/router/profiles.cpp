@@ -88,7 +88,8 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
   const auto server = server_for(*router.config, neighbor);
   const Asn asn = neighbor.session.learns_asn() ? agreement.theirs.asn : neighbor.session.asn;
   const auto filter = bind_filter(neighbor.import_filter, router, neighbor, asn);
-  const bool is_internal = neighbor.session.relationship == Relationship::internal;
+  const bool is_foreign_router = neighbor.session.relationship == Relationship::internal &&
+                                 agreement.theirs.cannot_be_from_kestrel(agreement.ours);
   return {.source = slot,
           .own_asn = router.config->asn,
           .other_asns = router.config->other_asns,
@@ -105,8 +106,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .takes_blackholes = takes_blackholes_from(*router.config, neighbor),
           .may_send_default_route = neighbor.may_send_default_route(),
           .filter = filter,
-          .may_pass_foreign_tags = (filter && filter->defines_ours()) ||
-                                   (is_internal && agreement.theirs.cannot_be_from_kestrel()),
+          .may_pass_foreign_tags = (filter && filter->defines_ours()) || is_foreign_router,
           .roas = roas_for(router, filter.get()),
           .server = server,
           .next_hops = neighbor.next_hops,

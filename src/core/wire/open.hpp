@@ -51,10 +51,11 @@ struct Open {
 
   [[nodiscard]] bool is_from_kestrel() const { return catalogs || has_other_version; }
   // Some settings turn off both of Kestrel's own capabilities, so their absence proves nothing.
+  // After refusals it also concedes extended messages, but never to one that offers catalogs.
   // An OPEN without four-byte ASes is not judged (journal/bugs/424).
-  [[nodiscard]] bool cannot_be_from_kestrel() const {
+  [[nodiscard]] bool cannot_be_from_kestrel(const Open& ours) const {
     return four_byte_as && !is_from_kestrel() && !reflects.has_value() &&
-           (has_unknown_capability || !extended_messages);
+           (has_unknown_capability || (!extended_messages && ours.catalogs));
   }
   [[nodiscard]] bool restarts_gracefully() const { return restart && restart->lists_a_family(); }
   bool operator==(const Open&) const = default;

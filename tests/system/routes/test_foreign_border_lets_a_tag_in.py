@@ -41,6 +41,16 @@ def test_whose_tags_are_believed(network: Network, capability: bytes, keys: dict
     assert ("which discards" in kestrel.ctl("explain", VICTIM)) == is_believed
 
 
+def test_a_kestrel_that_has_conceded_all_is_believed(network: Network) -> None:
+    """After refusals, its OPEN is as plain as this one, if ours offers no catalogs."""
+    kestrel = Kestrel(network, route_groups=False)
+    border = Speaker(network, 64500).attach(kestrel, None)
+    provider = Speaker(network, 702).attach(kestrel, "provider")
+    start_with(kestrel, border, provider)
+    border.announce(OUTSIDERS, path=[704], more=TAGGED)
+    wait_equal(provider.routes, {OUTSIDERS: (64500, 704)})
+
+
 @pytest.mark.parametrize("make", ["bird", "frr", "kestrel"])
 def test_a_real_border(network: Network, make: str) -> None:
     """All offer extended messages, and the Kestrel offers neither of its own capabilities."""
