@@ -1,4 +1,4 @@
-# Promise 3 did not say that policies need a stable state
+# Policies without a stable state never settle (open)
 
 **Found by:** a model testing gray failures.
 
@@ -6,4 +6,4 @@
 
 **Cause:** The communities made a dispute wheel, which has no stable state in any BGP.
 
-**What changed:** The promise states that condition. Nothing names the prefix yet.
+**What is left:** It is a known issue, and promise 3 is unchanged. Nothing names the prefix yet.
