@@ -42,7 +42,21 @@ The sender ignored changes of the recipient's own offer, since that had counted 
 ## What it costs, and what is left
 
 A third border, and a reflector of another make or in a hierarchy, now hold the backup at 0. In a failover they may use a peer's or provider's route until the backup comes again with its preference, as they would without `send_backup`.
-That time was not measured. Backups that lose anyway are no longer lowered behind a Kestrel reflector, so they are not sent again in a failover.
+Backups that lose anyway are no longer lowered behind a Kestrel reflector, so they are not sent again in a failover.
+
+That cost was measured with three borders in a full mesh. A customer announces 2,000 prefixes to the main border and, with a longer path, to the spare. The third border also hears them from a peer.
+Each cell says in how many of three runs the third border's provider got withdrawals, and the longest time for which it lacked a route. The machine was busy.
+
+| the fault | e0211dd8 | this rule | e0211dd8 without `send_backup` |
+| --- | --- | --- | --- |
+| the customer withdraws at the main border | 0 | 3, for 0.01 s | 3, for 0.83 s |
+| the main border is killed | 0 | 2, for under 0.01 s | 3, for 0.81 s |
+| the main border is paused | 0 | 2, for 1.01 s | 3, for 2.82 s |
+
+Without the peer's route, the provider got no withdrawal in one run each of the first two faults. `tests/system/add_path/test_third_border_withdraws_a_customer.py` shows the cost, and is marked.
+Sending a customer's backup just below its own preference would end these withdrawals. But the same prefixes would then loop again for as long as an iBGP session is down, so that was not built.
+
+With the random rules, five mixes with e0211dd8 were also run on one network, one of them a rolling upgrade. None looped more prefixes than e0211dd8 alone, and none flapped. Only the borders need the new rule.
 
 Two loops remain, and each has a marked test in `tests/system/add_path/test_backup_loops_that_remain.py`:
 
