@@ -93,7 +93,6 @@ class Monitor : private NeighborObserver, private TableObserver {
     const NeighborPlan* plan = nullptr;
     Instant suspect_deadline = never;  // promise 2's for its routes, while its link is suspect
     Instant quarantined_since = never;
-    bool was_ever_cut = false;  // by the router's judgment
   };
   struct Stay {
     const NeighborPlan* from = nullptr;

@@ -46,8 +46,7 @@ void Monitor::link_judged(const Neighbor& neighbor) {
 }
 
 void Monitor::link_regraded(const Neighbor& neighbor) {
-  LiveSession& session = sessions_.at(index_of(neighbor.config().session.port));
-  session.was_ever_cut |= neighbor.judge().is_cut();
+  const LiveSession& session = sessions_.at(index_of(neighbor.config().session.port));
   reconsider_offers(*session.socket);
   if (neighbor.judge().is_cut()) check_grounds_for_cut(session);
 }
@@ -61,9 +60,8 @@ void Monitor::check_grounds_for_cut(const LiveSession& session) const {
   }
 }
 
-// Whether a link that had BFD, has fallen wholly silent. A route server may blame itself for that,
-// which tests/system/test_blips.py covers. Flapping excuses only a link that is known to be the
-// only way, and unless it leads to a provider, it takes a withdrawal to know that.
+// Whether a link that had BFD, and has not flapped, has fallen wholly silent. A route server may
+// blame itself for that, which tests/system/test_blips.py covers.
 bool Monitor::must_be_cut(const LiveSession& session) {
   const Cable& cable = *session.socket->cable;
   const Instant broken_since = session.socket->broken_since();
@@ -74,9 +72,7 @@ bool Monitor::must_be_cut(const LiveSession& session) {
          cable.bfd->was_heard_at(broken_since) &&
          session.socket->in().last_arrival <= broken_since &&
          (mended_at < *session.neighbor->history().last_up ||
-          broken_since - mended_at > memory_of_flapping ||
-          (session.plan->relationship != Relationship::provider && !session.was_ever_cut &&
-           cable.bfd->heard_from > mended_at));
+          broken_since - mended_at > memory_of_flapping);
 }
 
 void Monitor::check_suspect_link(const LiveSession& session, Instant since, Duration late) const {
