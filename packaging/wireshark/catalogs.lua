@@ -39,7 +39,8 @@ local fields = {
   distance = ProtoField.uint16("kcat.distance", "Distance from the origin"),
   identity = ProtoField.uint32("kcat.identity", "Identity", base.HEX),
   reporter = ProtoField.uint32("kcat.reporter", "AS that lost the link"),
-  hops = ProtoField.uint8("kcat.hops", "Times that it may be passed on"),
+  hops = ProtoField.uint8("kcat.hops", "Times that it may be passed on", base.DEC, nil, 0x7f),
+  other_provider = ProtoField.uint8("kcat.other_provider", "Has another provider", base.DEC, nil, 0x80),
 }
 kcat.fields = fields
 local malformed = ProtoExpert.new("kcat.malformed", "Malformed message about catalogs",
@@ -238,7 +239,9 @@ local function read_record(kind, body, pinfo, tree)
     tree:add(fields.identity, body.take(4))
     tree:add(fields.reporter, body.take(4))
     tree:add(fields.asn, body.take(4))
-    return tree:add(fields.hops, body.take(1))
+    local last = body.take(1)
+    tree:add(fields.other_provider, last)
+    return tree:add(fields.hops, last)
   end
   if kind == "BLAME" then
     tree:add(fields.asn, body.take(4))

@@ -91,10 +91,11 @@ def test_a_blame_shows_its_time(network: Network) -> None:
 def test_the_records_of_features_show_their_fields(network: Network) -> None:
     host = network.host()
     capture = capture_of(host, bytes.fromhex("10 0005 0060 01 18c00002"), bytes.fromhex("11 0006"),
-                         bytes.fromhex("12 00000007 00000008 00000009 80"))
+                         bytes.fromhex("12 00000007 00000008 00000009 85"))
 
     for field, expected in (("serial", ["5", "6"]), ("distance", ["96"]), ("reporter", ["8"]),
-                            ("prefix", ["192.0.2.0/24"]), ("asn", ["9"]), ("hops", ["128"])):
+                            ("prefix", ["192.0.2.0/24"]), ("asn", ["9"]), ("hops", ["5"]),
+                            ("other_provider", ["1"])):
         assert values(host, capture, f"kcat.{field}") == expected
 
 

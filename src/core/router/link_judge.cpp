@@ -45,8 +45,8 @@ constexpr Duration shortest_distant_round_trip = Milliseconds{1};
 // Bytes that came after the alarm speak for a queue, whose losses take longer to mend.
 constexpr Duration quiet_after_bytes = Milliseconds{1500};
 constexpr Duration longest_ack_delay = Milliseconds{500};  // RFC 1122 §4.2.3.2
-// A third outage in this time is flapping. So a site with no other way pays for two returns a
-// minute at most.
+// A third outage in this time is flapping. So unless it is a multi-homed customer, a neighbor pays
+// for two returns a minute at most.
 constexpr Duration memory_of_an_outage = Seconds{60};
 // It was right to withdraw in a longer outage, so neither it nor those before it count as flapping.
 constexpr Duration longest_blip = Milliseconds{4500};
@@ -181,13 +181,9 @@ void LinkJudge::follow_later_outage(const ConnectionHealth& health, Instant now)
 
 void LinkJudge::prove_outage(Instant now) {
   if (!outage_ || std::exchange(outage_->is_proven, true)) return;
-  const auto is_recent = [now](std::optional<Instant> outage) {
-    return outage && now - *outage < memory_of_an_outage;
-  };
-  was_withdrawn_ &= is_recent(earlier_outages_.front());
   const auto third_latest =
       std::exchange(earlier_outages_.back(), std::exchange(earlier_outages_.front(), now));
-  outage_->is_third = is_recent(third_latest);
+  outage_->is_third = third_latest && now - *third_latest < memory_of_an_outage;
 }
 
 void LinkJudge::look_for_other_way(const Circumstances& circumstances, Instant now) {
@@ -199,7 +195,7 @@ void LinkJudge::weigh_outage(const ConnectionHealth& health, const Circumstances
   if (outage_->culprit == Culprit::unknown) outage_->culprit = circumstances.culprit;
   if (std::exchange(outage_->is_third, false)) {
     look_for_other_way(circumstances, now);
-    outage_->is_spared = was_withdrawn_ || !circumstances.may_hide_backups;
+    outage_->is_spared = true;
   }
   outage_->is_spared &= now >= other_way_until_;
   const Duration length = now - outage_->began;
@@ -323,7 +319,7 @@ void LinkJudge::suspect(Instant now) {
 
 void LinkJudge::end_suspicion(const Circumstances& circumstances, Instant now) {
   // A hidden backup is withdrawn again once the link is in use, so this is the last chance.
-  if (was_withdrawn_) look_for_other_way(circumstances, now);
+  if (std::exchange(was_withdrawn_, false)) look_for_other_way(circumstances, now);
   reason_ = nullptr;
   usable_at_ = never;
 }

@@ -23,9 +23,8 @@ struct Circumstances {
   bool is_another_make = false;
   BfdTimes bfd{};
   bool has_routes = false;  // which it may have withdrawn during a cut
-  // Others prefer its routes to their own backups, and show us those only after a withdrawal.
-  bool may_hide_backups = false;
-  std::function<bool()> has_other_way = [] { return false; };  // it reads the table
+  // Whether it is a customer with a backup for all its prefixes. It reads the table.
+  std::function<bool()> has_other_way = [] { return false; };
 };
 
 // Decides whether the link under an established session is usable or suspect (docs/links.md).
@@ -37,8 +36,8 @@ struct Circumstances {
 // related link stand in for its alarm.
 //
 // A suspect link is only avoided, which is nearly free. It takes more to call it *cut*, since that
-// withdraws the prefixes that have no other way. Earlier outages never delay that where it could
-// move traffic. They only spare a flapping link that is known to be the only way.
+// withdraws the prefixes that have no other way. A flapping link is spared that, unless it leads
+// to a customer that has shown another way: others keep their backups unused until we withdraw.
 class LinkJudge {
  public:
   void set_heartbeat(Heartbeat heartbeat, Instant now);
@@ -46,7 +45,7 @@ class LinkJudge {
   void note_keepalive(Instant now);
   // A link has been lost that may have failed along with this one.
   void accuse(Instant now);
-  // The neighbor's network has been heard from by way of others.
+  // The customer has told us, by way of others, that it has another provider.
   void note_other_way(Instant now);
   [[nodiscard]] bool wants_look(Instant now) const { return now >= due_; }
   // Returns whether to send a probe: any byte that the neighbor's TCP has to acknowledge.
@@ -84,7 +83,6 @@ class LinkJudge {
     archive("outage", outage_);
     archive("last outage", earlier_outages_.front());
     archive("outage before last", earlier_outages_.back());
-    archive("withdrawn?", was_withdrawn_);
     archive("other way until?", other_way_until_);
     archive("delivered", delivered_);
     archive("due", due_);
@@ -117,7 +115,7 @@ class LinkJudge {
     bool is_ahead_of_bfd = false;  // an accusation began it
     bool is_proven = false;        // TCP has had its time to answer
     bool is_third = false;         // in a minute, and we have yet to ask whether it is to be spared
-    bool is_spared = false;        // it flaps, and withdrawing would gain nothing
+    bool is_spared = false;        // it flaps, and no other way is known
     bool is_cut = false;
     Instant long_enough_at = never;  // for a cut, if the silence lasts
 
@@ -159,7 +157,7 @@ class LinkJudge {
   std::optional<AckWait> ack_wait_;
   std::optional<Outage> outage_;
   std::array<std::optional<Instant>, 2> earlier_outages_;  // the latest first
-  bool was_withdrawn_ = false;  // in one of those, or of the outages that ran up to them
+  bool was_withdrawn_ = false;  // during this suspicion
   Instant other_way_until_;     // for so long its routes count as having one
   std::uint32_t delivered_ = 0;
   Instant due_ = never;

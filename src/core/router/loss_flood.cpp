@@ -5,11 +5,9 @@
 namespace kestrel {
 
 void LossFlood::report(RouterId own_id, Asn own, Asn lost, Instant now) {
-  // It ends a loss that has outlived everyone's memory of it. Few meshes are half as wide.
-  constexpr std::uint8_t most_hops = 128;
   auto id = static_cast<std::size_t>(now.time_since_epoch().count());
   boost::hash_combine(id, std::pair{std::to_underlying(own_id), std::to_underlying(lost)});
-  if (const Loss loss{static_cast<std::uint32_t>(id), own, lost, most_hops}; choose(loss, now))
+  if (const Loss loss{static_cast<std::uint32_t>(id), own, lost, Loss::most_hops}; choose(loss, now))
     waves_.push_back({loss, {}});
 }
 

@@ -282,8 +282,8 @@ Circumstances Neighbor::circumstances(const Connection& connection, Instant now)
                       .bfd = bfd_times_,
                       .has_routes = accepted() > 0};
   const Relationship relationship = config_.session.relationship;
-  found.may_hide_backups = relationship != Relationship::provider;
-  found.has_other_way = [this] { return has_other_way(parts_.rib.table(), slot_); };
+  if (relationship == Relationship::customer)
+    found.has_other_way = [this] { return has_other_way(parts_.rib.table(), slot_); };
   if (relationship == Relationship::route_server) found.culprit = Culprit::elsewhere;
   if (relationship == Relationship::route_server_client) {
     const std::optional<Instant> alarm = judge_.unexplained_since();

@@ -9,14 +9,19 @@ void Neighbor::report_loss(Instant now) {
   parts_.flood.report(router.id, router.asn, asn(), now);
 }
 
+bool Neighbor::is_working_provider_besides(Asn lost) const {
+  return config_.session.relationship == Relationship::provider && asn() != lost &&
+         is_established() && !is_suspect();
+}
+
 // A resting BFD takes seconds to miss a packet, and TCP's silence can be counted meanwhile. A link
 // that may well have failed with the lost one does not wait for BFD at all.
 void Neighbor::follow_loss(Loss loss, Instant now) {
   Connection* connection = session_.established();
   if (connection == nullptr) return;
   const Asn own = parts_.settings.config->asn;
-  if (loss.reporter == asn() && loss.lost == own && asn() != own &&
-      config_.session.relationship != Relationship::provider) {
+  if (loss.has_other_provider && loss.reporter == asn() && loss.lost == own &&
+      config_.session.relationship == Relationship::customer) {
     judge_.note_other_way(now);
     timers_changed();
   }

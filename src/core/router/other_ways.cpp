@@ -5,33 +5,36 @@
 namespace kestrel {
 namespace {
 
-// A sample, so that a full table costs little more than a customer's.
-constexpr std::size_t most_rows = 1024;
+// Of rows, and of prefixes that need an aggregate. They are checked in one turn.
+constexpr std::size_t most_checks_for_other_ways = 16384;
 
-Asn origin_of(const Table& table, OfferId route, PrefixId id) {
+struct PathEnds {
+  Asn first{};
+  Asn origin{};
+};
+
+PathEnds path_ends(const Table& table, OfferId route, PrefixId id) {
   Attributes attributes;
   table.unpack(route, attributes, label_of(table, route, id));
-  return attributes.path.empty() ? Asn{} : attributes.path.back();
+  if (attributes.path.empty()) return {};
+  return {attributes.path.front(), attributes.path.back()};
 }
 
-bool is_alternative(const Table& table, OfferId offer, Slot neighbor) {
-  const Slot source = table.offers.source_of(offer);
-  return source != local_slot && table.neighbor_of(source) != neighbor && table.is_eligible(offer);
+// A second link to the same AS does not count. It needs no withdrawal to take over, and it may
+// well flap along with the first.
+bool has_detour(const Table& table, PrefixId id, PathEnds ours) {
+  return std::ranges::any_of(table.rows[table.rows.row_of(id)].offers(), [&](OfferId offer) {
+    if (!table.is_eligible(offer)) return false;
+    const PathEnds theirs = path_ends(table, offer, id);
+    return theirs.origin == ours.origin && theirs.first != ours.first;
+  });
 }
 
-// By the origin's own aggregate, or by a neighbor that sends only a default route, and so would
-// never show us a backup.
-bool is_covered(const Table& table, OfferId route, PrefixId id, Slot neighbor) {
+bool has_aggregate_with_detour(const Table& table, PrefixId id, PathEnds ours) {
   const Prefix prefix = table.prefixes.prefix(id);
-  for (unsigned length = 0; length < prefix.length(); ++length) {
-    const PrefixId cover = table.prefixes.find({prefix.address(), length});
-    if (cover == PrefixIndex::absent) continue;
-    for (const OfferId offer : table.rows[table.rows.row_of(cover)].offers()) {
-      if (is_alternative(table, offer, neighbor) &&
-          (length == 0 ? table.source_of(offer).received_of[prefix.family()] == 1
-                       : origin_of(table, offer, cover) == origin_of(table, route, id)))
-        return true;
-    }
+  for (unsigned length = 1; length < prefix.length(); ++length) {
+    const PrefixId aggregate = table.prefixes.find({prefix.address(), length});
+    if (aggregate != PrefixIndex::absent && has_detour(table, aggregate, ours)) return true;
   }
   return false;
 }
@@ -39,23 +42,27 @@ bool is_covered(const Table& table, OfferId route, PrefixId id, Slot neighbor) {
 }  // namespace
 
 bool has_other_way(const Table& table, Slot neighbor) {
-  const bool needs_most = table.sources[neighbor].relationship == Relationship::provider;
-  std::size_t rows = 0;
-  std::ptrdiff_t majority = 0;  // the prefixes with another way, less those without
-  for (RowId row = 0; row < table.rows.end() && rows < most_rows; ++row) {
+  std::size_t checks = 0;
+  std::size_t found = 0;
+  for (RowId row = 0; row < table.rows.end() && found < table.sources[neighbor].accepted; ++row) {
     const OfferId route = table.offer_of(neighbor, row);
     if (!table.offers.rank(route).is_eligible() || table.rows.size_of(row) == 0) continue;
-    ++rows;
+    if (++checks > most_checks_for_other_ways) return false;
+    found += table.rows.size_of(row);
     PrefixGroup room;
-    const bool has_one =
-        std::ranges::any_of(
-            table.rows[row].offers(),
-            [&](OfferId offer) { return is_alternative(table, offer, neighbor); }) ||
-        is_covered(table, route, first_of(table.rows.members(row, room).front()), neighbor);
-    if (has_one && !needs_most) return true;
-    majority += (has_one ? 1 : -1) * std::ptrdiff_t{table.rows.size_of(row)};
+    const std::span<const PrefixGroup> groups = table.rows.members(row, room);
+    const PrefixId first = first_of(groups.front());
+    if (has_detour(table, first, path_ends(table, route, first))) continue;
+    for (const PrefixGroup group : groups) {
+      for (const unsigned place : SetBits{group.prefixes}) {
+        const PrefixId id = prefix_id(group.page, place);
+        if (++checks > most_checks_for_other_ways ||
+            !has_aggregate_with_detour(table, id, path_ends(table, route, id)))
+          return false;
+      }
+    }
   }
-  return majority > 0;
+  return found > 0;
 }
 
 }  // namespace kestrel

@@ -4,9 +4,8 @@
 
 namespace kestrel {
 
-// Whether withdrawing that neighbor's routes would give their traffic another way, as far as the
-// table shows. One prefix is enough, but of a provider's it takes most, since the price is sending
-// a whole table again.
+// Whether the table shows that each of that neighbor's prefixes can be reached through another AS,
+// so that none is the worse for a withdrawal. It says no if there are too many to check.
 bool has_other_way(const Table& table, Slot neighbor);
 
 }  // namespace kestrel

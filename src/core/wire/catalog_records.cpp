@@ -31,6 +31,15 @@ bool is_known(RecordKind kind, Features features) {
   return kind >= name && kind <= synced;
 }
 
+constexpr std::uint8_t other_provider_bit = 0x80;  // above the hops
+
+Loss read_loss(Reader& reader) {
+  Loss loss{reader.u32(), Asn{reader.u32()}, Asn{reader.u32()}, reader.u8()};
+  loss.has_other_provider = (loss.hops & other_provider_bit) != 0;
+  loss.hops &= Loss::most_hops;
+  return loss;
+}
+
 // These return the rule that is broken, if any.
 const char* read_name(Reader& reader, CatalogName& name) {
   const std::optional<Family> family = family_of(reader.u8(), unicast_safi);
@@ -100,7 +109,7 @@ std::expected<void, Notification> read_record(Reader& reader, Record& record, Fe
   if (kind == blame) fault = read_blame(reader, record.blame);
   if (kind == blame) record.time = Milliseconds{reader.u16()};
   if (kind == ask_route) fault = read_example(reader, record.example);
-  if (kind == loss) record.loss = {reader.u32(), Asn{reader.u32()}, Asn{reader.u32()}, reader.u8()};
+  if (kind == loss) record.loss = read_loss(reader);
   if (kind == path && record.bytes.size() > largest_specimen) fault = "a specimen is too long";
   if (!reader.ok()) fault = "a record is cut short";
   if (fault != nullptr) return malformed_catalogs(fault);
@@ -151,7 +160,7 @@ void encode(const Record& record, Buffer& out) {
     out.u32(record.loss.id);
     out.u32(std::to_underlying(record.loss.reporter));
     out.u32(std::to_underlying(record.loss.lost));
-    out.u8(record.loss.hops);
+    out.u8(record.loss.hops | (record.loss.has_other_provider ? other_provider_bit : 0));
   }
 }
 

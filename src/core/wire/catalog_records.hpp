@@ -47,10 +47,14 @@ struct Blame {
 
 // A link that has fallen silent, as it is told to the whole mesh.
 struct Loss {
+  // It ends a loss that has outlived everyone's memory of it. Few meshes are half as wide.
+  static constexpr std::uint8_t most_hops = 127;
+
   std::uint32_t id = 0;
   Asn reporter{};
   Asn lost{};             // at the link's far end
   std::uint8_t hops = 0;  // how often it may still be passed on
+  bool has_other_provider = false;  // the reporter's AS does, and can use it
 };
 
 // Names a route that has no path number, by one of its prefixes.

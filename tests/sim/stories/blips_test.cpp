@@ -1,4 +1,4 @@
-// Earlier outages delay no withdrawal that could move traffic: see docs/links.md.
+// Earlier outages delay no withdrawal of a multi-homed customer's routes: see docs/links.md.
 
 #include "sim/stories/multihomed.hpp"
 
@@ -28,9 +28,9 @@ struct Blips : testing::Test {
     return !path.empty() && path.front() == Asn{100};
   }
   void blip(Duration down, Duration up) {
-    net.cut_link(main, shop);
+    for (const RouterIndex site : flapping) net.cut_link(main, site);
     net.advance(down);
-    net.restore_link(main, shop);
+    for (const RouterIndex site : flapping) net.restore_link(main, site);
     net.advance(up);
   }
   void expect_a_prompt_withdrawal_after_blips(Duration down) {
@@ -41,6 +41,14 @@ struct Blips : testing::Test {
     net.advance(1200ms);
     EXPECT_FALSE(uses_main());
   }
+  // How many routes the router withdraws from a link's third outage on.
+  std::uint64_t withdrawn_while_flapping(RouterIndex router, Duration first_two = 2s) {
+    net.settle();
+    for (int times = 0; times < 2; ++times) blip(first_two, 5s);
+    const std::uint64_t before = net.tally(router).withdrawn;
+    for (int times = 0; times < 20; ++times) blip(2s, 3s);
+    return net.tally(router).withdrawn - before;
+  }
 
   SimulatedExchange net{Seed{7}};
   RouterIndex upstream = net.add_router(Asn{50});
@@ -48,6 +56,7 @@ struct Blips : testing::Test {
   RouterIndex spare = net.add_router(Asn{200});
   RouterIndex shop = net.add_router(Asn{300});
   RouterIndex other_site = net.add_router(Asn{300});
+  std::vector<RouterIndex> flapping{shop};  // the far ends of the main provider's bad links
 };
 
 TEST_F(Blips, DelayNoWithdrawalOnceTheBackupHasShownItself) {
@@ -56,9 +65,9 @@ TEST_F(Blips, DelayNoWithdrawalOnceTheBackupHasShownItself) {
   expect_a_prompt_withdrawal_after_blips(1500ms);
 }
 
+// The shop's report of the loss says that it has another provider.
 TEST_F(Blips, DelayNoneIfTheyWereTooShortToShowIt) {
   build(Relationship::customer);
-  speak_standard_bgp();
   expect_a_prompt_withdrawal_after_blips(600ms);
 }
 
@@ -71,6 +80,13 @@ TEST_F(Blips, DelayNoneIfTheBackupIsAnAggregate) {
 // A peer passes on no route of another peer's, but it does pass on the shop's report of the loss.
 TEST_F(Blips, DelayNoneIfTheBackupNeverReachesTheProvider) {
   build(Relationship::peer);
+  expect_a_prompt_withdrawal_after_blips(1500ms);
+}
+
+TEST_F(Blips, DelayNoneIfAnotherOfTheCustomersRoutersHasTheSecondProvider) {
+  build(Relationship::peer, nullptr);
+  net.connect(shop, other_site, Relationship::internal);
+  net.sell_transit(spare, other_site);
   expect_a_prompt_withdrawal_after_blips(1500ms);
 }
 
@@ -89,11 +105,56 @@ TEST_F(Blips, DoNotSendAProvidersTableAgainAndAgain) {
   net.peer(shop, upstream);
   for (const char* one : {"10.0.0.0/24", "10.0.1.0/24", prefix}) net.originate(main, one);
   net.originate(upstream, prefix);
+  EXPECT_EQ(withdrawn_while_flapping(shop), 0);
+}
+
+TEST_F(Blips, DoNotSendItAgainIfASecondProviderSendsOnlyADefault) {
+  net.sell_transit(main, shop);
+  net.sell_transit(spare, shop);
+  net.sell_transit(shop, upstream);
+  net.originate(main, prefix);
+  net.originate(spare, "0.0.0.0/0");
+  EXPECT_EQ(withdrawn_while_flapping(shop), 0);
+}
+
+TEST_F(Blips, CostASingleHomedCustomerNoWithdrawalAfterShortOnes) {
+  build(Relationship::customer, nullptr);
+  EXPECT_EQ(withdrawn_while_flapping(main, 600ms), 0);
+}
+
+TEST_F(Blips, SpareASingleHomedCustomerWhoseProviderHasOnlyADefault) {
+  build(Relationship::customer, nullptr);
+  net.originate(upstream, "0.0.0.0/0");
+  EXPECT_EQ(withdrawn_while_flapping(main), 0);
+}
+
+// Its report of the loss reaches the provider by a way that its traffic cannot take.
+TEST_F(Blips, SpareASingleHomedCustomerThatHasAPeer) {
+  build(Relationship::customer, nullptr);
+  net.peer(shop, spare);
+  EXPECT_EQ(withdrawn_while_flapping(main), 0);
+}
+
+TEST_F(Blips, SpareACustomerWhoseTwoLinksToOneProviderFlapTogether) {
+  build(Relationship::customer, nullptr);
+  net.sell_transit(main, other_site);
+  net.originate(other_site, prefix);
+  flapping.push_back(other_site);
+  EXPECT_EQ(withdrawn_while_flapping(main), 0);
+}
+
+TEST_F(Blips, SpareASingleHomedCustomerWhoseOwnCustomerIsMultihomed) {
+  build(Relationship::customer, nullptr);
+  const RouterIndex stall = net.add_router(Asn{400});
+  net.sell_transit(shop, stall);
+  net.sell_transit(spare, stall);
+  net.originate(stall, "10.0.0.0/24");
   net.settle();
-  for (int times = 0; times < 2; ++times) blip(2s, 3s);
-  const std::uint64_t before = net.tally(shop).withdrawn;
-  for (int times = 0; times < 20; ++times) blip(2s, 3s);
-  EXPECT_EQ(net.tally(shop).withdrawn, before);
+  for (int times = 0; times < 2; ++times) blip(2s, 5s);
+  net.cut_link(main, shop);
+  net.advance(3s);
+  EXPECT_TRUE(uses_main());
+  EXPECT_THAT(net.path(upstream, "10.0.0.0/24"), testing::ElementsAre(Asn{200}, Asn{400}));
 }
 
 }  // namespace

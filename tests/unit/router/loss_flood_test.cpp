@@ -26,6 +26,14 @@ TEST_F(Flood, ALossGoesOnceToEveryOtherNeighbor) {
   EXPECT_EQ(std::tuple(id, reporter, lost, hops), std::tuple(7, 50, 60, 8));
 }
 
+TEST_F(Flood, TheFlagOfAnotherProviderIsKeptAndIsNoHop) {
+  first.say(loss_record(7, 50, 60, 0x80));
+  first.say(loss_record(8, 50, 61, 0x81));
+  advance(1s);
+  ASSERT_EQ(read_by(third), 1);
+  EXPECT_EQ(third.extensions_read[0].loss.hops, 0x80);
+}
+
 TEST_F(Flood, OneWithoutHopsGoesNoFurther) {
   first.say(loss_record(7, 50, 60, 0));
   EXPECT_EQ(read_by(third), 0);
