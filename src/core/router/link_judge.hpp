@@ -157,8 +157,8 @@ class LinkJudge {
   std::optional<AckWait> ack_wait_;
   std::optional<Outage> outage_;
   std::array<std::optional<Instant>, 2> earlier_outages_;  // the latest first
-  bool was_withdrawn_ = false;  // during this suspicion
-  Instant other_way_until_;     // for so long its routes count as having one
+  bool was_withdrawn_ = false;                             // during this suspicion
+  Instant other_way_until_;  // for so long its routes count as having one
   std::uint32_t delivered_ = 0;
   Instant due_ = never;
   Duration last_estimate_ = Duration::max();  // of TCP's slow round trip

@@ -7,7 +7,8 @@ namespace kestrel {
 void LossFlood::report(RouterId own_id, Asn own, Asn lost, Instant now) {
   auto id = static_cast<std::size_t>(now.time_since_epoch().count());
   boost::hash_combine(id, std::pair{std::to_underlying(own_id), std::to_underlying(lost)});
-  if (const Loss loss{static_cast<std::uint32_t>(id), own, lost, Loss::most_hops}; choose(loss, now))
+  if (const Loss loss{static_cast<std::uint32_t>(id), own, lost, Loss::most_hops};
+      choose(loss, now))
     waves_.push_back({loss, {}});
 }
 

@@ -52,8 +52,8 @@ struct Loss {
 
   std::uint32_t id = 0;
   Asn reporter{};
-  Asn lost{};             // at the link's far end
-  std::uint8_t hops = 0;  // how often it may still be passed on
+  Asn lost{};                       // at the link's far end
+  std::uint8_t hops = 0;            // how often it may still be passed on
   bool has_other_provider = false;  // the reporter's AS does, and can use it
 };
 

@@ -50,7 +50,8 @@ struct Blips : testing::Test {
     return net.tally(router).withdrawn - before;
   }
 
-  SimulatedExchange net{Seed{7}};
+  // On nearer links, even a blip of 0.6 s withdraws.
+  SimulatedExchange net{Seed{7}, {.cable = {.delay = 10ms}}};
   RouterIndex upstream = net.add_router(Asn{50});
   RouterIndex main = net.add_router(Asn{100});
   RouterIndex spare = net.add_router(Asn{200});
