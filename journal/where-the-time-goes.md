@@ -116,3 +116,25 @@ In five of eight cuts, the mesh waited 2.4 to 3.0 s for its last link, which is 
 - **A long queue is no evidence of waiting for a core.** The first rule blamed the cores for 1.75 s of a return in which they were 56% idle, probably because each churned prefix wakes every daemon at once. The rule now also needs busy cores.
 - **A suspect link returns without a change of its session.** At first, most of such a return was unknown. The lab's polls now give a lower bound.
 - **Counting the least work needs both states solved again.** Doing that at each check would have changed how long a cut lasts, so it waits for the end of the run.
+
+## After shared encodings, the two small patches and link steps 1 to 3
+
+Commit 6fcb6c51 ran in turn with e0211dd8, three times each, on 32 quiet cores. The mesh is the one above with the fresh seed 8101, and the same lab ran both. Every run kept promises 1 to 4, with no reset, false suspicion or last resort. None exercises promise 5.
+Cells are medians for the new commit, and the last column has all three runs of the old one. Its first run lost up to 18% to the hypervisor.
+
+| event | limit, s | half | 90% | last (range) | CPU-s | cores: computing / kernel / idle | a daemon runs / waits for a core / sleeps | turns | prefixes sent / fewest | e0211dd8's last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 2.98 | 15.97 | 16.03 | 16.5 (15.7–16.7) | 500 | 78/21/1 | 1/90/8 | 225 | 7,274 / 4,327 | 25.6; 14.8; 17.3 |
+| small member's cut | 0.01 | 0.53 | 0.61 | 0.71 (0.67–0.78) | 14 | 36/26/38 | 1/42/58 | 56 | 51 / 46 | 0.69; 0.72; 0.76 |
+| its return | 0.01 | 0.65 | 0.71 | 0.79 (0.68–0.94) | 9 | 17/16/66 | 0/18/82 | 32 | 132 / 48 | 0.98; 0.69; 0.94 |
+| carrier's cut | 0.05 | 0.62 | 0.71 | 0.84 (0.80–0.92) | 18 | 51/23/26 | 1/54/46 | 46 | 461 / 318 | 1.70; 0.74; 0.84 |
+| its return | 0.05 | 1.22 | 1.23 | 1.32 (1.30–1.34) | 23 | 40/18/42 | 1/25/74 | 79 | 711 / 390 | 1.20; 1.40; 1.28 |
+| large member's cut | 0.07 | 0.86 | 0.93 | 1.01 (0.97–1.07) | 24 | 54/25/22 | 1/62/37 | 61 | 452 / 432 | 2.04; 0.96; 1.05 |
+| its return | 0.07 | 0.77 | 0.84 | 0.94 (0.74–1.01) | 15 | 39/16/45 | 1/40/59 | 30 | 1,425 / 437 | 2.08; 2.10; 1.60 |
+| partition | 0.46 | 3.39 | 3.48 | 3.80 (3.71–4.13) | 106 | 74/21/6 | 1/71/28 | 196 | 3,571 / 2,588 | 4.19; 3.53; 3.70 |
+| heal | 0.46 | 6.20 | 6.26 | 7.49 (6.31–8.38) | 195 | 73/26/2 | 1/88/11 | 354 | 7,253 / 3,280 | 6.73; 6.51; 7.74 |
+
+**The crowded mesh is neither faster nor slower, within the noise.** The small patches' 9% of a cold start, seen among 200 daemons, does not show here. Only the large member's return lies outside the old range, and returns repeat badly. Memory rose from 47.2 to 47.4 GiB.
+
+The last router waited 0.35 to 0.57 s for detection in a member's cut, and 1.5 to 1.8 s in the partition. In the cold start and the heal it waited for a core, behind others that send about twice the fewest prefixes. That is work for ordered repair.
+Two of the three heals ended with a tail of 1.5 and 2.9 s that the lab put down to a hold. The old commit's tails were at most 0.9 s. This was not traced.
