@@ -23,6 +23,18 @@ A session carries at most three records at once and then one a second, which is 
 
 **A wrong guess.** The test for "silent already" first compared TCP's silence with the time waited, at every look. The wait is counted a look late, so any link passed. It is now made once, when the report arrives.
 
+**A second wrong guess.** "Silent already" protects little, since a quiet session is silent between its keepalives. So losses that never end, whether false or from a flapping link, kept a resting link under the short wait.
+A single-homed customer's resting link was stalled 16 times, while another neighbor reported its AS as lost ten times a second. The cells are suspicions at the provider, in one run each.
+
+| stall | no reports | reports | reports, with the limit |
+| --- | --- | --- | --- |
+| 0.2 s | 0 | 0 | 0 |
+| 0.5 s | 0 | 2, and a withdrawal | 0 |
+| 1 s | 0 | 6, and a withdrawal | 1 |
+
+A link now gets the short wait at most three times at once, and then once in 20 s. Losses of its neighbor's AS and losses that our own AS reports are counted apart. Beyond the limit it is still probed.
+That makes the risk a twentieth, and not zero. Withdrawing only after BFD's own alarm would remove it, but also most of the gain, since a member's cut ends with withdrawals.
+
 ## What it gains
 
 100 routers with 50,000 prefixes, `--link-delay 10`, and a carrier's cut, with seeds 1 to 6. A tenth of the routers were shown a `/proc/stat` with much stolen time, so their BFD rested.

@@ -334,6 +334,10 @@ class Neighbor : private SessionListener {
   PerFamily<bool> still_sending_;
   const char* bfd_state_ = "down";
   BfdTimes bfd_times_;
+  // Each accusation is a chance to take a stall for a cut, and losses may never end. A flapping
+  // link of our own AS must not use up the accusations of the neighbor's.
+  RateLimit accusations_of_its_as_{3, Seconds{20}};
+  RateLimit accusations_by_our_as_{3, Seconds{20}};
   RateLimit complaints_{10, Seconds{10}};
   RateLimit session_lines_{10, Seconds{10}};  // a session whose start was logged has its end logged
   bool is_session_logged_ = false;

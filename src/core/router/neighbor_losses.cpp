@@ -30,7 +30,9 @@ void Neighbor::follow_loss(Loss loss, Instant now) {
   if (!is_bfd_up() || !bfd_times_.is_at_rest() || connection->agreement.hold_time == Seconds{0})
     return;
   const bool is_external = config_.session.relationship != Relationship::internal;
-  if (loss.lost == asn() || (is_external && loss.reporter == own)) {
+  if (loss.lost == asn()
+          ? accusations_of_its_as_.allow(now)
+          : is_external && loss.reporter == own && accusations_by_our_as_.allow(now)) {
     judge_.accuse(now);
     timers_changed();
   } else if (!tells) {  // or else the record is the probe

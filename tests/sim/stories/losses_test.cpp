@@ -68,6 +68,29 @@ TEST_P(Losses, LinksThatWorkStayInUseThoughTheirDaemonsArePaused) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Losses, testing::Range<std::uint64_t>(1, 6));
 
+// Other customers' links fail one after another. From the fourth on, the resting link to the shop
+// stalls at the same moment, for less time than its BFD would notice.
+TEST(EndlessLosses, SoonCeaseToMakeAStallLookLikeACut) {
+  SimulatedExchange net{Seed{1}};
+  const auto [hub, shop] = net.add_members(Asn{1}, Asn{2});
+  net.sell_transit(hub, shop);
+  std::vector<RouterIndex> others;
+  for (std::uint32_t at = 0; at < 6; ++at)
+    net.sell_transit(hub, others.emplace_back(net.add_router(Asn{100 + at})));
+  net.originate(shop, prefix);
+  net.advance(1ms);
+  net.rest_bfd(hub, shop);
+  net.settle();
+  for (std::size_t at = 0; at < others.size(); ++at) {
+    net.cut_link(hub, others[at]);
+    if (at >= 3) net.cut_link(hub, shop);
+    net.advance(950ms);
+    EXPECT_TRUE(net.route(hub, prefix)) << at;
+    if (at >= 3) net.restore_link(hub, shop);
+    net.advance(2s);
+  }
+}
+
 // Each router of one ring has five links to the other ring, and loses them at different times.
 TEST(LossesInAPartition, CostEachSessionAFewRecords) {
   constexpr RouterIndex half = 30;
