@@ -19,6 +19,9 @@ A prefix names whatever route the receiver has now, so questions could follow a 
 An answer must not pass a held replacement. For routes by name, each hold notes that in advance. For the others that would take a record for each attribute set of a provider's table, so it is noted only once there is a question.
 For the same reason a neighbor is asked about at most 1,024 such routes, and the rest keep the timer. Sending a table that large takes longer than the timer. The figure was not tuned.
 
+**Two wrong guesses.** A path does not grow on every session: `remove_private_as` can keep it as long or shorten it. A question across such a session looked out of date, and was answered at once, unchecked. The receiver now compares the distance without those numbers.
+And the 1,024 answers that a neighbor may be owed first included those about numbered paths, of which a partition has many more. Its loose routes were then vouched for unchecked too. The two kinds are now counted apart.
+
 A blame used to travel only ahead of routes by name. It now also goes ahead of UPDATEs.
 
 ## What it gains

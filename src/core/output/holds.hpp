@@ -52,7 +52,8 @@ class Holds : private RowFollower {
   // Our own link to that network has failed.
   void blame(Asn asn) { blames_.accuse({asn}, Blames::memory, now_); }
   // About the route that the asker has from us for that prefix, or `PrefixIndex::absent` if none.
-  void take_question(Questions::Party asker, PrefixId id, std::uint16_t distance);
+  void take_question(Questions::Party asker, PrefixId id, std::uint16_t distance,
+                     bool removes_private_as);
   Blames& blames() { return blames_; }
   Questions& questions() { return questions_; }
 

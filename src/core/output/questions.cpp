@@ -76,7 +76,8 @@ bool Questions::is_staying(const Path& path) const {
 }
 
 void Questions::take_question(Party asker, OfferId id, std::optional<RouteExample> example) {
-  if (is_route_question(asker.path) && neighbor_at(asker.slot).owed_answers >= most_examples) {
+  if (is_route_question(asker.path) &&
+      neighbor_at(asker.slot).owed_route_answers >= most_examples) {
     events_.send.by_number(RecordKind::answer, asker);
     return;
   }
@@ -87,6 +88,7 @@ void Questions::take_question(Party asker, OfferId id, std::optional<RouteExampl
     path.askers.push_back(asker);
     ++askers_;
     ++neighbor_at(asker.slot).owed_answers;
+    if (is_route_question(asker.path)) ++neighbor_at(asker.slot).owed_route_answers;
     neighbor_at(asker.slot).last_question = asker.path;
     has_new_questions_ = true;
     due_.push_back(number_of(id));
@@ -272,6 +274,7 @@ Instant Questions::answer(Path& path, const Source& source, Instant now) {
   for (const Party asker : path.barred) {
     events_.send.by_number(RecordKind::answer, asker);
     --neighbor_at(asker.slot).owed_answers;
+    if (is_route_question(asker.path)) --neighbor_at(asker.slot).owed_route_answers;
   }
   askers_ -= path.barred.size();
   path.barred.clear();

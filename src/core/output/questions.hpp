@@ -103,6 +103,7 @@ class Questions {
     std::uint32_t examples = 0;     // its paths that have one
     QuestionId last_question = 0;
     std::uint32_t owed_answers = 0;
+    std::uint32_t owed_route_answers = 0;  // of those
   };
 
   Neighbor& neighbor_at(Slot slot);

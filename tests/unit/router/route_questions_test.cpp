@@ -144,6 +144,37 @@ TEST_F(RouteQuestions, OneWithAFaultyPrefixEndsOnlyItsSession) {
   EXPECT_TRUE(third.neighbor().is_established());
 }
 
+TEST_F(RouteQuestions, ManyOpenQuestionsAboutPathsAreNoFlood) {
+  constexpr std::uint16_t paths = 1100;
+  ASSERT_TRUE(first.supply(0, run_of(1, paths)));
+  for (std::uint16_t at = 0; at < paths; ++at) {
+    first.say(joined(path_record(specimen(via(1, 1000 + at)), at),
+                     set_record(announce, 0, these({at}), at)));
+  }
+  advance(5s);
+  ASSERT_EQ(third.records_read[path], paths);
+  for (std::uint16_t at = 0; at < paths; ++at) third.say(ask_record(at));
+  third.say(ask_route_record(5, four_ases, first_prefix()));
+  EXPECT_EQ(answers_read(), 0);
+  answers(first);
+  EXPECT_EQ(answers_read(), 1);
+}
+
+TEST(RouteQuestionsWithoutPrivateNumbers, ArePassedOnThoughThePathHasNotGrown) {
+  Config config = CatalogStage::usual_config();
+  config.neighbors[2].remove_private_as = true;
+  FeaturedStage net{config};
+  net.first.say(update_body(via(1, 65000), {numbered(0)}), MessageType::update);
+  net.advance(5s);
+  ASSERT_EQ(net.third.told.routes().at(numbered(0)).path.size(), 3);
+  net.third.say(ask_route_record(5, three_ases, first_prefix()));
+  net.advance(200ms);
+  EXPECT_EQ(net.third.records_read[answer_route], 0);
+  RouteQuestions::answers(net.first);
+  net.third.listen();
+  EXPECT_EQ(net.third.records_read[answer_route], 1);
+}
+
 TEST(RouteQuestionsWithoutTheFeature, AreNotSentAndEndOnlyTheSessionOfTheirSender) {
   CatalogStage net;
   net.first.say(update_body(via(1, elsewhere), {numbered(0)}), MessageType::update);
