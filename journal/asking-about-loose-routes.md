@@ -38,4 +38,5 @@ The gains of the blame and of the question were not measured apart. [The entry o
 ## A capability of its own
 
 A new version of the catalog capability would have turned catalogs off towards every older daemon. So new records are bits of a second capability.
-A session that survives an upgrade keeps its old OPENs, and gains the features only when it next starts. The saved state names the features in use, so that a program without them refuses it and does not reset those sessions later.
+A session that survives an upgrade keeps its old OPENs, and gains the features only when it next starts. An ASK_ROUTE that is open during an upgrade is answered without being asked on, since the saved state does not have its prefix.
+The saved state names the features in use, so that a program without them refuses it and does not reset those sessions later.

@@ -34,6 +34,7 @@ A single-homed customer's resting link was stalled 16 times, while another neigh
 
 A link now gets the short wait at most three times at once, and then once in 20 s. Losses of its neighbor's AS and losses that our own AS reports are counted apart. Beyond the limit it is still probed.
 That makes the risk a twentieth, and not zero. Withdrawing only after BFD's own alarm would remove it, but also most of the gain, since a member's cut ends with withdrawals.
+The limit has a price where cuts follow each other closely. Of eight in a row, among 60 routers of which a third rested, seven took 0.54 to 0.65 s and one 1.9 s. With e0211dd8 each took 1.7 s or more.
 
 ## What it gains
 
@@ -59,7 +60,14 @@ Half of those routers then rested, on links of 20 ms each way that lost 1% of th
 | and [the rule for blips](blips.md) | 3 | 14.8–15.6 (56–59) | 1.31–1.66 (4.9–6.4) | 2.6–2.7 (9.3–9.6) |
 
 The new builds look about 8% slower, even in the cold start, which loses no link. So that was repeated with 200 daemons, in six pairs. The new build took 22.2 to 30.7 processor seconds, and the old 21.5 to 26.8. The new one was slower in four pairs.
-Page faults and context switches were no more, and a profile put the difference in code that had not changed. It may be noise, but a quiet machine must decide that.
+Page faults and context switches were no more, and a profile put the difference in code that had not changed.
+
+It was noise. Two meshes of 200 daemons were then run at the same time on the same cores, so that both met the same load. Cells are the daemons' processor seconds.
+
+| | e0211dd8's code | with all three steps |
+| --- | --- | --- |
+| a cold start, four pairs | 34.3, 28.0, 29.6, 29.5 | 34.3, 27.9, 31.0, 29.5 |
+| with a carrier's cut and a partition, two pairs | 26.8, 27.0 | 26.6, 27.3 |
 
 | 300,000 prefixes, and a third of the routers rest | runs | a carrier's cut | a partition |
 | --- | --- | --- | --- |
@@ -71,4 +79,5 @@ Page faults and context switches were no more, and a profile put the difference 
 - A partition gains nothing. Three reports name few of its ASes, so most of its resting links wait for BFD.
 - A member that is cut off behind resting links alone hears no report.
 - A neighbor that keeps sending false losses uses up the rate, and real ones then help no more than before.
+- A resting link that stalls for over a third of a second, just as a related loss is reported, is still taken for cut.
 - Nothing was run on many machines, or with more than 400 daemons.
