@@ -17,12 +17,6 @@
 namespace kestrel::lab {
 namespace {
 
-// Spreads a make evenly through a list, so that members mix the makes.
-bool is_in_share(std::size_t position, double share) {
-  const auto before = static_cast<double>(position);
-  return std::floor((before + 1) * share) > std::floor(before * share);
-}
-
 // In a crowd, equal shares of the processors starve the hubs, which have ten times the work and
 // which every route crosses. So shares go by sessions, as the size of real routers does.
 int niceness_for(std::size_t sessions) {
@@ -64,7 +58,7 @@ Fleet::Fleet(const Setup& setup, const Conditions& conditions, const FleetChoice
   std::size_t kestrels = 0;
   for (RouterIndex router = 0; router < makes_.size(); ++router) {
     if (has(router)) routers_.push_back(router);
-    if (is_in_share(router, choice.bird_share)) {
+    if (setup.runs_bird(router)) {
       makes_[router] = bird_.get();
     } else {
       const bool is_other = is_in_share(kestrels++, choice.other_share / (1 - choice.bird_share));

@@ -36,6 +36,9 @@ std::string neighbor(const Setup& setup, const Router& router, const Link& link,
     text += fmt::format("relationship = \"{}\"\n", to_string(link.relationship));
     if (router.has_import_rules()) text += "import = \"in\"\n";
     if (!router.prependings.empty()) text += "export = \"out\"\n";
+  } else if (setup.runs_bird(link.neighbor)) {
+    // The lab's BIRDs mark routes as a Kestrel does, but only a Kestrel is believed unasked.
+    text += fmt::format("ours = {{ community = \"{}:1:1\" }}\n", std::to_underlying(other.asn));
   }
   if (setup.bfd) text += "bfd = true\n";
   if (wire.neighbor_bfd_port != 0) text += fmt::format("bfd_port = {}\n", wire.neighbor_bfd_port);

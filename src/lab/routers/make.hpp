@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <memory>
 #include <optional>
@@ -10,6 +11,12 @@
 
 namespace kestrel::lab {
 
+// Spreads a make evenly through a list, so that members mix the makes.
+inline bool is_in_share(std::size_t position, double share) {
+  const auto before = static_cast<double>(position);
+  return std::floor((before + 1) * share) > std::floor(before * share);
+}
+
 // What the configurations of all routers are made from.
 struct Setup {
   const Scenario& scenario;
@@ -18,9 +25,11 @@ struct Setup {
   unsigned hold_seconds = 9;
   bool bfd = false;
   bool plain = false;
+  double bird_share = 0;
   std::vector<Prefix> churning;  // left out of the tracked changes
   std::map<RouterIndex, Endpoint> feeders;
 
+  [[nodiscard]] bool runs_bird(RouterIndex router) const { return is_in_share(router, bird_share); }
   [[nodiscard]] std::filesystem::path file(RouterIndex router, std::string_view ending) const {
     return folder / (scenario.routers[router].name + std::string{ending});
   }
