@@ -62,6 +62,22 @@ bool Destinations::is_delivered_by_a_wider(const Oracle& oracle, RouterIndex rou
   return false;
 }
 
+bool Destinations::is_in_a_customers_route(const Oracle& oracle, RouterIndex router,
+                                           PrefixIndex prefix) const {
+  if (oracle.next_hop(oracle.class_of(prefix), router) != router) return false;
+  for (const PrefixIndex match : matches_[prefix]) {
+    if (scenario_.prefixes[match].length() >= scenario_.prefixes[prefix].length()) continue;
+    const OriginClass origins = oracle.class_of(match);
+    if (oracle.next_hop(origins, router) == Oracle::no_route) continue;
+    const Link* link = scenario_.link_between(router, oracle.next_hop(origins, router));
+    if (link != nullptr && link->relationship == Relationship::internal) {
+      link = scenario_.link_between(link->neighbor, oracle.next_hop(origins, link->neighbor));
+    }
+    return link != nullptr && link->relationship == Relationship::customer;
+  }
+  return false;
+}
+
 std::optional<PrefixIndex> Destinations::find(const Prefix& prefix) const {
   const auto found = indexes_.find(prefix);
   return found == indexes_.end() ? std::nullopt : std::optional{found->second};

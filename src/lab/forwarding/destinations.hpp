@@ -27,6 +27,9 @@ class Destinations {
   // The prefix is the router's own, and the nearest wider route is a `local` one of its host.
   [[nodiscard]] bool is_delivered_by_a_wider(const Oracle& oracle, RouterIndex router,
                                              PrefixIndex prefix) const;
+  // The prefix is the router's own, and the nearest wider route leads to a customer of its member.
+  [[nodiscard]] bool is_in_a_customers_route(const Oracle& oracle, RouterIndex router,
+                                             PrefixIndex prefix) const;
   [[nodiscard]] std::optional<PrefixIndex> find(const Prefix& prefix) const;
 
  private:

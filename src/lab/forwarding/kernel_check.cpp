@@ -70,6 +70,10 @@ Findings check_kernel(const Oracle& oracle, const Destinations& destinations, Ro
     }
   });
   for (PrefixIndex prefix = 0; prefix < found.size(); ++prefix) {
+    // Its packets may follow the customer's route, so it needs no `unreachable` one.
+    if (found[prefix] == Oracle::no_route &&
+        destinations.is_in_a_customers_route(oracle, router, prefix))
+      continue;
     const bool is_left_out = destinations.is_delivered_by_a_wider(oracle, router, prefix);
     compare(scenario.prefixes[prefix], found[prefix],
             is_left_out ? Oracle::no_route : oracle.next_hop(oracle.class_of(prefix), router));
