@@ -55,14 +55,16 @@ struct PrefixGroup {
 
 class StateComparison {
  public:
-  StateComparison(const Conditions& before, const Conditions& after)
+  StateComparison(const Conditions& before, const Conditions& after, const Conditions* unsilenced)
       : routers_{after.scenario().routers},
         before_{before},
         after_{after},
         sends_(2 * after.scenario().sessions.size()) {
     for (SessionIndex session = 0; session < after.scenario().sessions.size(); ++session) {
       was_usable_.push_back(before.is_usable(session));
-      is_usable_.push_back(after.is_usable(session));
+      const bool may_resume =
+          !was_usable_.back() && unsilenced != nullptr && unsilenced->is_usable(session);
+      is_counted_.push_back(after.is_usable(session) && !may_resume);
     }
     for (RouterIndex router = 0; router < routers_.size(); ++router) {
       is_present_.push_back(after.is_present(router));
@@ -77,7 +79,7 @@ class StateComparison {
       if (!is_same && is_present_[router]) work_.route_changes += group.size;
       for (const Link& link : routers_[router].links) {
         const bool was_usable = was_usable_[link.session];
-        if (!is_usable_[link.session] || (is_same && was_usable)) continue;
+        if (!is_counted_[link.session] || (is_same && was_usable)) continue;
         if (after_.sent(router, link) == (was_usable ? before_.sent(router, link) : 0)) continue;
         work_.prefixes += group.size;
         sends_[2 * link.session + (router < link.neighbor ? 0 : 1)] = true;
@@ -95,16 +97,24 @@ class StateComparison {
   StableState before_;
   StableState after_;
   std::vector<bool> was_usable_;
-  std::vector<bool> is_usable_;
+  std::vector<bool> is_counted_;
   std::vector<bool> is_present_;
   std::vector<bool> sends_;  // by session end
   LeastWork work_;
 };
 
+// Whether the sessions that it takes out of use last until their hold timers expire.
+bool begins_a_silence(const Event& event) {
+  using enum Verb;
+  const Verb verb = event.verb;
+  return verb == cut_member || verb == cut_link || verb == mute || verb == partition ||
+         verb == pause || (verb == lossy && event.loss > 0);
+}
+
 }  // namespace
 
 LeastWork least_work(const std::optional<Conditions>& before, const Conditions& after,
-                     std::size_t part, std::size_t parts) {
+                     std::size_t part, std::size_t parts, const Conditions* unsilenced) {
   // For no router, an oracle does little more than sort the prefixes into classes.
   const Oracle old_classes{before.value_or(after), {}};
   const Oracle new_classes{after, {}};
@@ -125,7 +135,7 @@ LeastWork least_work(const std::optional<Conditions>& before, const Conditions& 
   std::mutex mutex;
   const std::size_t threads = usable_cores();
   parallel_for(threads, [&](std::size_t thread) {
-    StateComparison comparison{old_classes.conditions(), after};
+    StateComparison comparison{old_classes.conditions(), after, unsilenced};
     for (std::size_t i = thread; i < groups.size(); i += threads) comparison.add(groups[i]);
     const std::scoped_lock lock{mutex};
     comparison.add_to(work, sends);
@@ -135,27 +145,36 @@ LeastWork least_work(const std::optional<Conditions>& before, const Conditions& 
 }
 
 void count_least_work(const Scenario& scenario, const std::vector<Step>& steps, Record& record) {
-  const auto count = [&](std::size_t step, const std::optional<Conditions>& before,
-                         const Conditions& after) {
-    const auto episode = std::ranges::find(record.episodes, step, &Episode::step);
-    if (episode == record.episodes.end()) return;
-    episode->least_work[record.host] = least_work(before, after, record.host, record.hosts);
+  struct Onset {
+    std::size_t step = 0;
+    std::optional<Conditions> before;
+    Conditions unsilenced;
   };
   Conditions now{scenario, record.hosts};
-  count(0, std::nullopt, now);
-  std::optional<Conditions> before;  // the latest timed step, if no check has followed it
-  std::size_t timed = 0;
+  Conditions unsilenced = now;  // without the silences that no `check` has waited out
+  const auto count = [&](const Onset& onset) {
+    const auto episode = std::ranges::find(record.episodes, onset.step, &Episode::step);
+    if (episode == record.episodes.end()) return;
+    if (now.has_lossy_links() || (onset.before && onset.before->has_lossy_links())) return;
+    episode->least_work[record.host] =
+        least_work(onset.before, now, record.host, record.hosts, &onset.unsilenced);
+  };
+  count({0, std::nullopt, unsilenced});
+  std::optional<Onset> latest;  // of a timed step, if no check has followed it
   bool has_overlap = false;
   for (const Step& step : steps) {
     if (step.kind == Step::Kind::check) {
-      if (before && !has_overlap) count(timed, before, now);
-      before.reset();
+      if (latest && !has_overlap) count(*latest);
+      latest.reset();
     } else if (step.kind != Step::Kind::background) {
-      has_overlap = before.has_value();
-      before = now;
-      timed = step.number;
+      has_overlap = latest.has_value();
+      latest = {step.number, now, unsilenced};
     }
-    for (const Event& event : step.events) now.apply(event);
+    for (const Event& event : step.events) {
+      now.apply(event);
+      if (!begins_a_silence(event)) unsilenced.apply(event);
+      if (event.verb == Verb::check) unsilenced = now;
+    }
   }
 }
 

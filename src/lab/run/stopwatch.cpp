@@ -26,6 +26,18 @@ SessionChange last_change_of(const SessionStatus& status, UnixTime until) {
 
 }  // namespace
 
+std::vector<Monitor::Spell> possible_holds(const Conditions& conditions,
+                                           std::vector<Monitor::Spell> spells) {
+  if (!conditions.rate_limits().empty() || conditions.has_lossy_links()) return {};
+  std::erase_if(spells, [&](const Monitor::Spell& spell) {
+    const auto lost = std::ranges::count_if(
+        conditions.scenario().routers[spell.router].links,
+        [&](const Link& link) { return !conditions.is_usable(link.session); });
+    return std::cmp_greater(spell.suspect, lost);
+  });
+  return spells;
+}
+
 void Stopwatch::open(std::size_t step, std::string label, bool ignores_churn) {
   episode_ = {.step = step, .label = std::move(label)};
   ignores_churn_ = ignores_churn;
@@ -94,19 +106,6 @@ void Stopwatch::time_sessions(RouterIndex router, UnixTime last_change,
   }
 }
 
-// Work is also pending behind a slow link, and while a link that has returned is still suspect.
-std::vector<Monitor::Spell> Stopwatch::take_possible_holds() {
-  const Conditions& conditions = exchange_.conditions();
-  std::vector<Monitor::Spell> spells = exchange_.monitor().take_spells();
-  std::erase_if(spells, [&](const Monitor::Spell& spell) {
-    const auto lost = std::ranges::count_if(
-        exchange_.scenario().routers[spell.router].links,
-        [&](const Link& link) { return !conditions.is_usable(link.session); });
-    return !conditions.rate_limits().empty() || std::cmp_greater(spell.suspect, lost);
-  });
-  return spells;
-}
-
 Episode Stopwatch::close_at_check(const SessionStatuses& sessions) {
   Episode episode = *std::exchange(episode_, std::nullopt);
   episode.checked = true;
@@ -129,7 +128,8 @@ Episode Stopwatch::close_at_check(const SessionStatuses& sessions) {
     }
     time_sessions(router, last, sessions, episode);
   }
-  load_meter_.end(episode, last_router, take_possible_holds());
+  load_meter_.end(episode, last_router,
+                  possible_holds(exchange_.conditions(), exchange_.monitor().take_spells()));
   episode.updates = monitor.totals().updates_sent - totals_before_.updates_sent;
   episode.prefixes_sent = monitor.totals().prefixes_sent - totals_before_.prefixes_sent;
   episode.last_resort_withdrawals =

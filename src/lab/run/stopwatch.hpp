@@ -5,6 +5,11 @@
 
 namespace kestrel::lab {
 
+// The spells of pending work that may be holds. Work is also pending behind a slow or lossy link,
+// and while a link that has returned is still suspect.
+std::vector<Monitor::Spell> possible_holds(const Conditions& conditions,
+                                           std::vector<Monitor::Spell> spells);
+
 // Times one episode after another, from the times that the daemons themselves report.
 class Stopwatch {
  public:
@@ -26,7 +31,6 @@ class Stopwatch {
 
  private:
   void sample_cpu();
-  std::vector<Monitor::Spell> take_possible_holds();
   void time_sessions(RouterIndex router, UnixTime last_change, const SessionStatuses& sessions,
                      Episode& episode) const;
 

@@ -60,5 +60,27 @@ TEST(LeastWork, OverlappingFaultsHaveNone) {
   EXPECT_THAT(counted, testing::ElementsAre(0, 4));
 }
 
+// Of the fault between the first check and the second.
+std::map<std::size_t, LeastWork> work_after_a_check(const std::string& events) {
+  const Scenario scenario = parse_scenario(small_exchange(events));
+  Record record{.episodes = {{.step = 3}}};
+  count_least_work(scenario, plan_steps(scenario), record);
+  return record.episodes[0].least_work;
+}
+
+TEST(LeastWork, ASessionThatMayHaveOutlastedItsCutNeedsNoNewTable) {
+  const auto prefixes_after = [](const std::string& fault) {
+    return work_after_a_check(fault + "1 restore-member 4\n1 check\n").at(0).prefixes;
+  };
+  EXPECT_EQ(prefixes_after("0 cut-member 4\n0 check-routes\n"), 4);
+  EXPECT_EQ(prefixes_after("0 cut-member 4\n0 check\n"), 7);
+  EXPECT_EQ(prefixes_after("0 reset-member 4\n0 check-routes\n"), 7);
+}
+
+TEST(LeastWork, AFaultBesideALossyLinkHasNone) {
+  EXPECT_THAT(work_after_a_check("0 lossy shop south 5\n0 check\n1 cut-member 4\n1 check\n"),
+              testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace kestrel::lab::least_work_test
