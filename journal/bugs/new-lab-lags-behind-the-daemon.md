@@ -10,4 +10,4 @@ And an own prefix inside a customer's route no longer gets an `unreachable` rout
 **Fix:** The lab gives `ours` to each iBGP neighbor that runs BIRD, as an operator must. Its check of kernels accepts either state for an own prefix whose nearest wider route leads to a customer.
 Requiring the route's absence would be stricter, but the lab also runs older daemons, and the right state at a member's other routers depends on their links. Every other own prefix is judged as before.
 
-**Tests:** `test_a_mesh_that_is_half_bird_under_churn`, and tests/lab/test_own_prefixes.py.
+**Tests:** `test_a_muted_link_among_birds_that_forward_with_delay`, and tests/lab/test_own_prefixes.py.
