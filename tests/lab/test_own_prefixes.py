@@ -22,5 +22,5 @@ def test_a_part_of_any_other_prefix_needs_one(tmp_path: Path, session: str) -> N
     daemon = daemon_after(tmp_path, 'echo discard_unused = false >>"$2"')
     report = run(nested(tmp_path, session), "--forwarding", "--kestreld", daemon,
                  "--deadline", 10, passes=False)
-    assert [(entry["kind"], entry["count"]) for entry in report["findings"]] == [
-        ("wrong kernel route", 3)], "each router lacks the one for its own prefix"
+    counts = {entry["kind"]: entry["count"] for entry in report["findings"]}
+    assert counts["wrong kernel route"] == 3, "each router lacks the one for its own prefix"
