@@ -98,8 +98,9 @@ void Oracle::classify() {
       if (conditions_.is_withdrawn(index)) continue;
       const Origination& origination = scenario.originations[index];
       OriginClass& origins = class_of_[origination.prefix];
-      const Source source{member, origination.exported, scenario.is_fed(origination),
-                          origination.marks};
+      const bool is_fed = scenario.is_fed(origination);
+      const Source source{member, origination.exported, is_fed, origination.marks,
+                          !is_fed && scenario.prefixes[origination.prefix].length() == 0};
       const auto [next, is_new] = successors.try_emplace({origins, source}, classes_.size());
       if (is_new) {
         classes_.push_back({.sources = classes_[origins].sources});

@@ -26,6 +26,7 @@ std::span<const RouterIndex> Solver::solve(std::span<const Source> sources) {
   for (const RouterIndex router : routed_) nodes_[router] = {.member = nodes_[router].member};
   routed_.clear();
   marks_ = marks_of(sources);
+  is_own_default_ = std::ranges::any_of(sources, &Source::is_own_default);
   for (const Source& source : sources) originate(source);
   for (auto& levels : offered_) {
     // By index, since taking an offer may add levels.
@@ -97,7 +98,8 @@ void Solver::pass_on(RouterIndex router) {
 bool Solver::may_send(RouterIndex router, const Link& link) const {
   const Offer& best = nodes_[router].best;
   if (link.relationship == Relationship::internal) return !best.is_internal();
-  if (link.relationship != Relationship::customer && best.preference > Preference::customer) {
+  if (link.relationship != Relationship::customer &&
+      (is_own_default_ || best.preference > Preference::customer)) {
     return false;
   }
   return !crosses(router, nodes_[link.neighbor].member);

@@ -14,6 +14,7 @@ struct Source {
   bool exported = true;
   bool is_fed = false;
   Marks marks = 0;
+  bool is_own_default = false;  // which goes to no provider or peer
 
   auto operator<=>(const Source&) const = default;
 };
@@ -77,6 +78,7 @@ class Solver {
   // The receivers of offers, by preference and distance.
   std::array<std::vector<std::vector<RouterIndex>>, std::to_underlying(Preference::none)> offered_;
   Marks marks_ = 0;
+  bool is_own_default_ = false;
 };
 
 }  // namespace kestrel::lab

@@ -69,6 +69,7 @@ bool Destinations::is_in_a_customers_route(const Oracle& oracle, RouterIndex rou
     if (scenario_.prefixes[match].length() >= scenario_.prefixes[prefix].length()) continue;
     const OriginClass origins = oracle.class_of(match);
     if (oracle.next_hop(origins, router) == Oracle::no_route) continue;
+    if (scenario_.prefixes[match].length() == 0) return false;
     const Link* link = scenario_.link_between(router, oracle.next_hop(origins, router));
     if (link != nullptr && link->relationship == Relationship::internal) {
       link = scenario_.link_between(link->neighbor, oracle.next_hop(origins, link->neighbor));

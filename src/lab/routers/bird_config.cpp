@@ -20,6 +20,7 @@ function from_outside(int value; bool is_customer) {
   return true;
 }
 function to_outside(int receiver; bool is_customer) {
+  if source = RTS_STATIC && net.len = 0 && !is_customer then return false;
   if source = RTS_STATIC then return bgp_community !~ [(65535, 65281..65283)];
   if receiver ~ bgp_path then return false;
   if (OWN, 1, 1) ~ bgp_large_community then {

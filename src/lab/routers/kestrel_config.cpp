@@ -66,7 +66,7 @@ export = [{{ then = "reject" }}]
 std::string kestrel_config(const Setup& setup, RouterIndex router,
                            const std::string& originations) {
   const Router& own = setup.scenario.routers[router];
-  // The oracle treats a default route as any other.
+  // The oracle treats a customer's default route as any other.
   const bool accepts_default = std::ranges::any_of(all_families, [&](Family family) {
     return setup.scenario.prefix_indexes.contains(Prefix::default_route(family));
   });
