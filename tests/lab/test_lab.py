@@ -149,8 +149,9 @@ def test_a_recorded_table_behind_members_with_policies(tmp_path: Path, bird: flo
 
 
 def test_a_member_may_originate_a_default_route(tmp_path: Path) -> None:
-    (demo_with(tmp_path, "") / "prefixes").write_text("0.0.0.0/0 64522 path=7\n::/0 64520\n")
-    assert run(tmp_path)["checks"][0]["routes"] == 2 * 11
+    (demo_with(tmp_path, "") / "prefixes").write_text("0.0.0.0/0 64522 path=7\n::/0 64510\n")
+    # A customer's goes everywhere. The member's own reaches only its two customers.
+    assert run(tmp_path)["checks"][0]["routes"] == 11 + 3
 
 
 def test_a_router_gets_three_sessions_among_few_members_too(tmp_path: Path) -> None:
