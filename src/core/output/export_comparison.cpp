@@ -14,6 +14,28 @@ void visit_lots(const SharedRules::Sorting& sorting, const Visit& visit) {
   if (sorting.refusing != 0) visit(SharedRules::Lot{sorting.refusing, key_of_refusal});
 }
 
+// A community of the first of some recipients. The others have their own in its place if it is a
+// tag.
+struct OwnCommunity {
+  Tag first;
+  const TagColumn* column = nullptr;
+
+  [[nodiscard]] const Tag& of(unsigned position) const {
+    return column != nullptr ? column->values[position] : first;
+  }
+};
+using OwnCommunities = boost::container::small_vector<OwnCommunity, 4>;
+
+// Those for whom the two are not the same set.
+SlotMask with_other_values(const OwnCommunities& was, const OwnCommunities& is, SlotMask those) {
+  effort::spend(was.size() * count_bits(those) / 4);
+  for (const unsigned position : SetBits{those}) {
+    const auto value = [=](const OwnCommunity& one) -> const Tag& { return one.of(position); };
+    if (std::ranges::is_permutation(was, is, {}, value, value)) those &= ~bit(position);
+  }
+  return those;
+}
+
 }  // namespace
 
 // The route and the policy of the first of some recipients, before or after.
@@ -22,25 +44,24 @@ struct ExportComparison::Side {
   const ExportProfile& profile;
   TagColumns tags;
 
-  // Null unless the first has this community as one of its tags.
-  [[nodiscard]] const TagColumn* column_with(const Tag& value, unsigned first) const {
+  [[nodiscard]] OwnCommunity own(auto community, SlotMask those) const {
+    const Tag value{community};
     const auto found = std::ranges::find_if(
-        tags, [&](const TagColumn* column) { return column->values[first] == value; });
-    return found == tags.end() ? nullptr : *found;
+        tags, [&](const TagColumn* column) { return column->values[lowest_bit(those)] == value; });
+    return {value, found == tags.end() ? nullptr : *found};
   }
-  // Those whose own communities differ where the first has these two.
-  [[nodiscard]] SlotMask with_other_value(const Tag& was, const Side& after, const Tag& is,
-                                          SlotMask those) const {
-    const TagColumn* const old_column = column_with(was, lowest_bit(those));
-    const TagColumn* const column = after.column_with(is, lowest_bit(those));
-    if (old_column == nullptr && column == nullptr) return was == is ? 0 : those;
-    effort::spend(count_bits(those) / 4);
-    for (const unsigned position : SetBits{those}) {
-      if ((old_column != nullptr ? old_column->values[position] : was) ==
-          (column != nullptr ? column->values[position] : is))
-        those &= ~bit(position);
+  // Leaves out those that all of the recipients have on both sides.
+  [[nodiscard]] OwnCommunities in_question(std::span<const LargeCommunity> list, const Side& other,
+                                           std::span<const LargeCommunity> others_list,
+                                           SlotMask those) const {
+    OwnCommunities found;
+    for (const LargeCommunity community : list) {
+      const OwnCommunity one = own(community, those);
+      if (one.column != nullptr || other.own(community, those).column != nullptr ||
+          !std::ranges::binary_search(others_list, community))
+        found.push_back(one);
     }
-    return those;
+    return found;
   }
 };
 
@@ -102,17 +123,21 @@ SlotMask ExportComparison::told_apart(const Side& before, const Attributes& old_
                                       const Side& after, const Attributes& route, SlotMask those) {
   if (before.tags.empty() && after.tags.empty()) return old_route == route ? 0 : those;
   scratch_ = old_route;
-  SlotMask found = 0;
-  const auto compare_lists = [&](auto& old_list, const auto& list) {
-    if (old_list.size() != list.size()) return;
-    for (std::size_t at = 0; at < list.size(); ++at) {
-      found |= before.with_other_value(Tag{std::exchange(old_list[at], list[at])}, after,
-                                       Tag{list[at]}, those);
-    }
-  };
-  compare_lists(scratch_.communities, route.communities);
-  compare_lists(scratch_.large_communities, route.large_communities);
-  return scratch_ == route ? found : those;
+  scratch_.communities = route.communities;
+  scratch_.large_communities = route.large_communities;
+  if (scratch_ != route || old_route.communities.size() != route.communities.size()) return those;
+  // Large communities are kept sorted, so the place of the first's tag says nothing of the others'.
+  SlotMask found = with_other_values(
+      before.in_question(old_route.large_communities, after, route.large_communities, those),
+      after.in_question(route.large_communities, before, old_route.large_communities, those),
+      those);
+  for (std::size_t at = 0; at < route.communities.size(); ++at) {
+    const OwnCommunity was = before.own(old_route.communities[at], those);
+    const OwnCommunity is = after.own(route.communities[at], those);
+    if (was.column != nullptr || is.column != nullptr || was.first != is.first)
+      found |= with_other_values({was}, {is}, those & ~found);
+  }
+  return found;
 }
 
 }  // namespace kestrel

@@ -206,7 +206,10 @@ class OwnRules : public testing::TestWithParam<Relationship> {
 };
 
 TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
-  for (std::uint32_t seed = 1; seed <= 12 && !HasFailure(); ++seed) {
+  // In the last, one customer's new tag sorts before a route's own large community, and its old one
+  // after it. That must not make the route look changed for the others of its lot.
+  for (const std::uint32_t seed : {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 237}) {
+    if (HasFailure()) return;
     SCOPED_TRACE(seed);
     Draws draws{Dice{seed}};
     std::vector rules = draws.rules(seed == 1 ? 70 : 20);
