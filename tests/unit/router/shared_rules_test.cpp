@@ -314,6 +314,16 @@ TEST(ManyOwnRules, CostLittleMoreThanNone) {
   }
 }
 
+TEST(ManyOwnRules, LeaveNoBufferWithACustomerWhoseSocketTakesAll) {
+  MeteredRouter router{with_customers(own_rules(Kind::path, many))};
+  router.announce(BusyRouter::preferred, 0, 20'000, 4);
+  router.steps_to_finish();
+  std::size_t bytes = 0;
+  for (const auto& neighbor : router.stage.router.neighbors())
+    bytes += neighbor->session().established()->output().capacity();
+  EXPECT_LT(bytes, many * 4096);
+}
+
 // A step is about 10 ns, and the longest turns sort one bank's worklists. The customers stop
 // reading, so each bank must also review all its rows.
 TEST(ManyOwnRules, MakeNoTurnLongWhenAProviderFails) {
