@@ -8,6 +8,8 @@ namespace {
 // Each bank has a copy of what it indexes. Longer lists, and any past the total, are each searched.
 constexpr std::size_t longest_indexed_list = 4096;
 constexpr std::size_t most_indexed_entries = 65'536;
+// With the room that their containers keep ahead.
+constexpr std::size_t bytes_for_an_entry = 48;
 constexpr effort::Steps steps_to_search_a_list = 3;
 
 using RouteKeys = std::vector<std::uint64_t>;
@@ -63,6 +65,9 @@ RouteKeys keys_needed_by(const Condition::Test& test) {
 
 }  // namespace
 
+RuleTests::RuleTests(std::size_t bytes_for_entries)
+    : most_entries_{std::min(most_indexed_entries, bytes_for_entries / bytes_for_an_entry)} {}
+
 RuleTests::Id RuleTests::add(const Condition& condition, SlotMask users) {
   const auto [found, is_new] =
       by_fingerprint_.try_emplace(fingerprint_of(condition.test), tests_.size());
@@ -89,7 +94,7 @@ void RuleTests::index(Id id) {
   const PrefixList* const list = condition.list();
   const RouteKeys keys = list == nullptr ? keys_needed_by(condition.test) : RouteKeys{};
   const std::size_t size = list == nullptr ? keys.size() : list->size();
-  if (size == 0 || size > longest_indexed_list || indexed_entries_ + size > most_indexed_entries) {
+  if (size == 0 || size > longest_indexed_list || indexed_entries_ + size > most_entries_) {
     (list == nullptr ? without_keys_ : long_lists_).push_back(id);
     return;
   }

@@ -30,6 +30,9 @@ class RuleTests {
  public:
   using Id = std::uint32_t;
 
+  // Tests whose ASes, communities or prefixes do not fit are each tried by themselves.
+  explicit RuleTests(std::size_t bytes_for_entries);
+
   // The condition must outlive this. `users` are the recipients who need it.
   Id add(const Condition& condition, SlotMask users);
   // A test that a route meets if it has a community with this key.
@@ -74,6 +77,7 @@ class RuleTests {
   std::vector<Id> without_keys_;
   CoveringIndex<ListEntry> prefixes_;  // of the short lists
   std::vector<Id> long_lists_;
+  std::size_t most_entries_;
   std::size_t indexed_entries_ = 0;
   SlotMask reading_prefixes_ = 0;
   SlotMask reading_communities_ = 0;

@@ -24,6 +24,20 @@ bool is_told_by_the_table(const Condition& condition, Asn own_asn) {
   return has_all == nullptr || std::ranges::all_of(has_all->each_of, is_stable);
 }
 
+// More is of no use to 64 filters, so a larger share may change freely.
+constexpr std::size_t most_index_bytes = 16 << 20;
+
+// About what they add to an index, but for the entries of their lists.
+std::size_t bytes_for(std::span<const Screen> screens) {
+  constexpr std::size_t for_each_part = 160;
+  std::size_t parts = 0;
+  for (const Screen& screen : screens) {
+    parts += 1 + screen.on_prefix.size() + screen.on_path.size() +
+             screen.on_other_attributes.size() + 2 * screen.tags.size();
+  }
+  return parts * for_each_part;
+}
+
 }  // namespace
 
 void SharedRules::add(unsigned position, const ExportProfile& profile) {
@@ -37,7 +51,22 @@ void SharedRules::add(unsigned position, const ExportProfile& profile) {
   members_ |= bit(position);
 }
 
+// The budget changes only between turns, when nothing points into the index. In a reload, each bank
+// has two.
+void SharedRules::follow_budget(const Table& table) {
+  const std::size_t bytes =
+      std::min(most_index_bytes, table.budget.share(Scratch::rules) / table.bank_count() / 2);
+  if (!dialects_.empty() && bytes >= allowed_bytes_ / 4 && bytes / 4 <= allowed_bytes_) return;
+  SharedRules fresh;
+  for (const unsigned position : SetBits{members_}) fresh.add(position, profiles_[position]);
+  fresh.allowed_bytes_ = bytes;
+  *this = std::move(fresh);
+  index();
+}
+
 void SharedRules::index() {
+  tests_ = RuleTests{allowed_bytes_ / 2};
+  std::size_t bytes_left = allowed_bytes_ / 2;
   const auto for_each_alike = [this](const std::vector<ExportProfile>& all, const auto& visit) {
     for (SlotMask left = members_, alike = 0; left != 0; left &= ~alike) {
       const ExportProfile& first = all[lowest_bit(left)];
@@ -51,7 +80,11 @@ void SharedRules::index() {
   boost::unordered_flat_map<std::uint64_t, std::uint32_t> places;
   for_each_alike(profiles_, [&](SlotMask kind, const ExportProfile& profile) {
     if (!profile.filter) return;
-    for (const Screen& screen : profile.filter->screens()) add_screen(screen, kind, places);
+    std::vector<Screen> screens = profile.filter->screens();
+    // Without room, the filter counts as one rule that any route may meet.
+    if (bytes_for(screens) > bytes_left) screens = profile.filter->Filter::screens();
+    bytes_left -= std::min(bytes_left, bytes_for(screens));
+    for (const Screen& screen : screens) add_screen(screen, kind, places);
   });
   for (SharedScreen& screen : screens_) index_tags(screen);
   tests_.seal();
@@ -120,7 +153,7 @@ SharedRules::Consequences& SharedRules::consequences_of(RuleTests::Id test) {
 SharedRules::Sorting SharedRules::sort(const Table& table, OfferId offer,
                                        std::span<const PrefixGroup> places, SlotMask among,
                                        SlotMask apart) {
-  if (dialects_.empty()) index();
+  follow_budget(table);
   tests_.run(table, offer, places, among);
   SlotMask refusing = 0;
   passed_.clear();

@@ -72,6 +72,7 @@ class SharedRules {
     SlotMask with_this_tag = 0;          // the route has it already
   };
 
+  void follow_budget(const Table& table);
   void index();
   void add_screen(const Screen& screen, SlotMask kind,
                   boost::unordered_flat_map<std::uint64_t, std::uint32_t>& places);
@@ -82,8 +83,9 @@ class SharedRules {
   SlotMask members_ = 0;
   std::vector<ExportProfile> profiles_;  // by position
   std::vector<ExportProfile> without_rules_;
-  std::vector<Lot> dialects_;  // those who differ only in their rules. Empty until index()
-  RuleTests tests_;
+  std::vector<Lot> dialects_;      // those who differ only in their rules. Empty until index()
+  std::size_t allowed_bytes_ = 0;  // at the last index()
+  RuleTests tests_{0};
   std::vector<SharedScreen> screens_;
   std::vector<std::uint32_t> open_screens_;  // they need no test to be met
   std::vector<Consequences> consequences_;   // by test

@@ -11,7 +11,7 @@
 namespace kestrel {
 
 // What makes output quicker, or spares it repeats. It can do with very little of each.
-enum class Scratch : std::uint8_t { buffers, open_tiles, forms, sources, cohorts };
+enum class Scratch : std::uint8_t { buffers, open_tiles, forms, sources, cohorts, rules };
 
 // The memory that the table may still take. Near a limit, what a source takes is its *debt*, and
 // the whole rule is that no debt may exceed what is left. So one greedy source is refused halfway,

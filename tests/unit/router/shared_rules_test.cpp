@@ -7,6 +7,7 @@
 
 #include "core/policy/business_rules.hpp"
 #include "core/policy/rule_filter.hpp"
+#include "core/router/storage.hpp"
 #include "unit/router/busy_router.hpp"
 
 namespace kestrel::sim::shared_rules_test {
@@ -215,6 +216,11 @@ TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
     std::vector rules = draws.rules(seed == 1 ? 70 : 20);
     const std::array tables{draws.table(1), draws.table(2)};
     WatchedRouter router{rules, GetParam()};
+    // Some runs have memory for only a part of the rules' index, and that part changes.
+    const auto allow_memory = [&](std::size_t kibibytes) {
+      if (seed % 4 == 0) Storage{router.stage.router}.budget().allow_scratch(kibibytes << 10);
+    };
+    allow_memory(200);
     for (std::size_t provider = 0; provider < providers; ++provider)
       router.stage.send(router.lines[provider], tables.at(provider).bytes());
     router.settle();
@@ -233,12 +239,14 @@ TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
 
     // Each tag moves on to the next customer.
     std::ranges::rotate(rules, rules.begin() + 1);
+    allow_memory(20);
     reload();
     router.settle();
     expect_as_if_alone(router, rules, tables);
 
     rules = draws.rules(rules.size());
     reload();
+    allow_memory(400);
     router.lose(1);
     router.settle();
     expect_as_if_alone(router, rules, std::span{tables}.first(1));
