@@ -21,8 +21,9 @@ The route server already had *screens*: tests that a route must pass for a rule 
 
 A route that has a recipient's tag already would get it twice, so those recipients leave the lot. A large community may leave out of numerical order, which has no meaning (RFC 8092).
 
-Random rules are tested against a router with that customer alone. Of 237 seeds, none gave a wrong route. **Seed 237 repeats ten unchanged routes** to one customer in a reload, which e0211dd8 does not. That customer's routes have two large communities.
-We guessed that a tag had moved in the first member's sorted list, but comparing those lists as sets did not help. The cause is open.
+Random rules are tested against a router with that customer alone. None gave a wrong route, but seed 237 repeated ten unchanged routes in a reload.
+Large communities are kept sorted, and the comparison went by their places in the first member's list. That member's tag changed from 7:7:4 to 7:7:1, and so passed the route's own 7:7:2. The route then looked changed for a customer whose tag stayed 7:7:5.
+A first attempt to compare sets had not helped, which hid the cause. Each member's own values are now put in before the sets are compared.
 
 A reload now compares lots, and not recipients: those in one lot under both the old and the new rules are compared once, and not at all if the route passes the same screens in both.
 
@@ -44,11 +45,28 @@ A step's routes were checked at eight receivers.
 | the same with 800 customers | 22.4 | 10.8 | |
 | the full table and tags | 14.4 | 4.9 | |
 
-Lots and the refusers by page were not measured apart. With filters the peak memory of the small runs grew from about 70 MiB to 92 to 107. We suspect that rounds now fill their buffers, but did not trace it.
+Lots and the refusers by page were not measured apart.
 
 A first summary of refusals listed only the recipients for each page. Looking up their refusals was then still 11% of a failure, since most pages have one. Adding the page's refused prefixes removed that from the profile.
 
 Letting any recipient join a transfer is one line. With 1,000 reflector clients that call over 30 s, the last route leaves 0.3 s after the last call, in place of 28 s. The peak is 202 MiB in place of 710.
+
+## Memory
+
+Sharing first raised the peak of the small run with filters from 74 MiB to about 90. Each recipient kept an output buffer for a whole round of 60 KB.
+With filters a recipient is in several open blocks of messages, so we expect that its round ends later and its buffer doubles more often. Freeing the buffers confirmed that they held the memory.
+
+| buffers | peak with filters, MiB | without | CPU time of the load without filters, s |
+| --- | --- | --- | --- |
+| one for each recipient | 87 to 93 | 73 | 2.1 to 2.9 |
+| freed after each write | 52 | 42 | 3.9 |
+| the same, and allocated at full size | 51 | 42 | 4.2 |
+| one bank's worth, lent to each bank in turn | 51 | 43 | 2.0 |
+
+The last is in use. The times are single runs on a busy machine.
+
+The index of rules copies prefix lists, which took up to 1.4 MiB in each bank, and twice that in a reload. Nothing counted it, so 256 customers with 1,000 prefixes each killed a daemon that had 3 MiB left.
+The index now has a share of the scratch memory, and is made again when that share has changed fourfold. A list that does not fit is searched by itself, and a filter that does not fit shares an encoding only with identical ones.
 
 ## The limit
 
