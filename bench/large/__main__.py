@@ -52,6 +52,8 @@ def parse_options() -> argparse.Namespace:
     steps = set(options.steps)
     if "rpki" in steps and ("replay" in steps or options.ipv6):
         parser.error("the model validates neither replayed nor IPv6 routes")
+    if options.collector and steps - {"queries"}:
+        parser.error("a collector sends no routes, so its only step is queries")
     if "replay" in steps and not options.data:
         parser.error("replay needs --data")
     if (options.bird or options.frr) and (
