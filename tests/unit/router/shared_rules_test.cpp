@@ -7,6 +7,7 @@
 
 #include "core/policy/business_rules.hpp"
 #include "core/policy/rule_filter.hpp"
+#include "core/router/storage.hpp"
 #include "unit/router/busy_router.hpp"
 
 namespace kestrel::sim::shared_rules_test {
@@ -206,12 +207,20 @@ class OwnRules : public testing::TestWithParam<Relationship> {
 };
 
 TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
-  for (std::uint32_t seed = 1; seed <= 12 && !HasFailure(); ++seed) {
+  // In the last, one customer's new tag sorts before a route's own large community, and its old one
+  // after it. That must not make the route look changed for the others of its lot.
+  for (const std::uint32_t seed : {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 237}) {
+    if (HasFailure()) return;
     SCOPED_TRACE(seed);
     Draws draws{Dice{seed}};
     std::vector rules = draws.rules(seed == 1 ? 70 : 20);
     const std::array tables{draws.table(1), draws.table(2)};
     WatchedRouter router{rules, GetParam()};
+    // Some runs have memory for only a part of the rules' index, and that part changes.
+    const auto allow_memory = [&](std::size_t kibibytes) {
+      if (seed % 4 == 0) Storage{router.stage.router}.budget().allow_scratch(kibibytes << 10);
+    };
+    allow_memory(200);
     for (std::size_t provider = 0; provider < providers; ++provider)
       router.stage.send(router.lines[provider], tables.at(provider).bytes());
     router.settle();
@@ -230,12 +239,14 @@ TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
 
     // Each tag moves on to the next customer.
     std::ranges::rotate(rules, rules.begin() + 1);
+    allow_memory(20);
     reload();
     router.settle();
     expect_as_if_alone(router, rules, tables);
 
     rules = draws.rules(rules.size());
     reload();
+    allow_memory(400);
     router.lose(1);
     router.settle();
     expect_as_if_alone(router, rules, std::span{tables}.first(1));
@@ -309,6 +320,16 @@ TEST(ManyOwnRules, CostLittleMoreThanNone) {
     EXPECT_LT(reload, kind == Kind::tag ? 2 * plain_load : plain_load / 2);
     EXPECT_LT(failover, plain_failover * 3 / 2);
   }
+}
+
+TEST(ManyOwnRules, LeaveNoBufferWithACustomerWhoseSocketTakesAll) {
+  MeteredRouter router{with_customers(own_rules(Kind::path, many))};
+  router.announce(BusyRouter::preferred, 0, 20'000, 4);
+  router.steps_to_finish();
+  std::size_t bytes = 0;
+  for (const auto& neighbor : router.stage.router.neighbors())
+    bytes += neighbor->session().established()->output().capacity();
+  EXPECT_LT(bytes, many * 4096);
 }
 
 // A step is about 10 ns, and the longest turns sort one bank's worklists. The customers stop
