@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.network import Network
 from harness.paths import KESTRELD, REPOSITORY
 
 ROUTER = '\n[router]\nasn = 64500\nid = "10.0.0.1"\n'
@@ -34,11 +35,14 @@ def test_every_example_in_the_docs_is_valid(name: str, tmp_path: Path) -> None:
         assert result.returncode == 0, f"{result.stderr}\n{example}"
 
 
-def test_every_example_file_is_valid() -> None:
+def test_every_example_file_is_valid(network: Network) -> None:
+    switch = network.host()
+    switch.ip("link add swp1 type veth peer name swp2")  # as the fabric's examples expect
     examples = [*REPOSITORY.glob("examples/*.toml"), *REPOSITORY.glob("examples/isp/*.toml")]
     assert examples
     for example in examples:
-        result = check(example)
+        with switch.entered():
+            result = check(example)
         assert (result.returncode, result.stderr) == (0, "")
 
 

@@ -20,6 +20,8 @@ def start_router(network: Network, own: str, relationship: str | None,
     kestrel.more_config = "[fib]\nmultipath = 2\n"
     others = [Speaker(network, 64510 if relationship else kestrel.asn).attach(kestrel, relationship)
               for _ in range(count)]
+    for other in others:
+        other.capabilities += wire.capability(240, b"KRFL\0")  # only a Kestrel's tags count
     start_with(kestrel, *others)
     for other in others:
         end_table(other)
