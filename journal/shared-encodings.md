@@ -64,9 +64,11 @@ With filters a recipient is in several open blocks of messages, so we expect tha
 | one bank's worth, lent to each bank in turn | 51 | 43 | 2.0 |
 
 The last is in use. The times are single runs on a busy machine.
+With the full table, the peaks of the load, the failure and the reload are now 179, 195 and 203 MiB. At e0211dd8 they are 184, 205 and 196, so the reload is still larger.
 
 The index of rules copies prefix lists, which took up to 1.4 MiB in each bank, and twice that in a reload. Nothing counted it, so 256 customers with 1,000 prefixes each killed a daemon that had 3 MiB left.
 The index now has a share of the scratch memory, and is made again when that share has changed fourfold. A list that does not fit is searched by itself, and a filter that does not fit shares an encoding only with identical ones.
+Where memory is plentiful the index still costs it: those customers and 60,000 routes peak at 27 MiB, and at 40 in a reload.
 
 ## The limit
 
