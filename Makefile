@@ -20,7 +20,8 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { jobs = int($$2 / 262144
 # Most system tests wait, so more of them run than there are cores.
 PER_CORE ?= $(if $(filter %-sanitized,$(BUILD)),3 / 2,2)
 WORKERS ?= $$(($(JOBS) * $(PER_CORE)))
-PARTS ?= core history lab system heavy alone large
+ALL_PARTS := core history lab system heavy alone large
+PARTS ?= $(ALL_PARTS)
 
 NEED := packaging/dependencies/install
 # Debian's interpreter, which is the one that sees Debian's modules.
@@ -32,7 +33,7 @@ SYSTEM_TESTS = KESTREL_BUILD=$(abspath $(BUILD)) $(PYTHON) -m pytest --durations
 TIDY = xargs --max-procs=$(JOBS) --max-args=1 clang-tidy-22 --quiet
 sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1) ':!journal'))
 
-.PHONY: all demo install package check test $(PARTS:%=test-%) \
+.PHONY: all demo install package check test $(ALL_PARTS:%=test-%) \
   test-programs test-sanitized test-programs-sanitized \
   test-threads test-programs-threads fuzzers fuzz lint format clean
 .NOTPARALLEL:

@@ -69,7 +69,9 @@ bool Destinations::is_in_a_customers_route(const Oracle& oracle, RouterIndex rou
     if (scenario_.prefixes[match].length() >= scenario_.prefixes[prefix].length()) continue;
     const OriginClass origins = oracle.class_of(match);
     if (oracle.next_hop(origins, router) == Oracle::no_route) continue;
-    if (scenario_.prefixes[match].length() == 0) return false;
+    // A route this wide stands for a default route, and not for the customer's addresses.
+    const Prefix& wider = scenario_.prefixes[match];
+    if (wider.length() < (wider.family() == Family::ipv4 ? 8 : 16)) return false;
     const Link* link = scenario_.link_between(router, oracle.next_hop(origins, router));
     if (link != nullptr && link->relationship == Relationship::internal) {
       link = scenario_.link_between(link->neighbor, oracle.next_hop(origins, link->neighbor));

@@ -70,15 +70,12 @@ Findings check_kernel(const Oracle& oracle, const Destinations& destinations, Ro
     }
   });
   for (PrefixIndex prefix = 0; prefix < found.size(); ++prefix) {
-    // Its packets may follow the customer's route, so it needs no `unreachable` one.
-    if (found[prefix] == Oracle::no_route &&
-        destinations.is_in_a_customers_route(oracle, router, prefix))
-      continue;
     const RouterIndex next = oracle.next_hop(oracle.class_of(prefix), router);
     const bool is_own_default =
         next == router && oracle.sources(oracle.class_of(prefix)).front().is_own_default;
-    const bool is_left_out =
-        is_own_default || destinations.is_delivered_by_a_wider(oracle, router, prefix);
+    const bool is_left_out = is_own_default ||
+                             destinations.is_delivered_by_a_wider(oracle, router, prefix) ||
+                             destinations.is_in_a_customers_route(oracle, router, prefix);
     compare(scenario.prefixes[prefix], found[prefix], is_left_out ? Oracle::no_route : next);
   }
   return findings;

@@ -1,0 +1,50 @@
+# Quicker builds, and CI in stages
+
+## The problem
+
+At e0211dd8, CI took 46 minutes on 32 cores, one step after another, and editing one header of the core rebuilt 182 objects. An empty file that includes `router.hpp` costs many seconds, so most of a build was reading the same headers again.
+
+## Batches
+
+CMake now compiles each library and test program in batches of 16 files.
+
+| | one file at a time | in batches |
+| --- | --- | --- |
+| `make`, on 32 quiet cores (one run each; the second has 6fcb6c51's further code) | 147 s | 54 s |
+| the compilers' time for `src/`, on a shared machine | 2,495 s | 826 s |
+| the same with all tests and benchmarks | not measured | 1,675 s |
+| the largest compiler, sanitized | 1.8 GiB | 2.4 GiB |
+
+Other batch sizes were not timed. The daemon's speed did not change [within the noise](where-the-time-goes.md), though that comparison has other changes too.
+
+About 25 names clashed between files. They were found by compiling each whole library as one batch (`-DCMAKE_UNITY_BUILD_BATCH_SIZE=0`), so that a new file, which shifts the batches, uncovers no old clash.
+The stories and the router's tests share too many names, so each of those files has a namespace of its own.
+
+Two surprises: a local `describe` hid a function of the enclosing namespace from a later file, and `core/import` had never named its need of `core/policy`, since no test had linked the object that has it.
+An overload in one file could also capture another's call in silence. A listing of all local names found ten that two files shared, each with parameters of unrelated types.
+
+clang-tidy still takes one file at a time, which costs 5,000 CPU-seconds. Batches would be cheaper, but some of its checks look only at the main file, and this is what shows that each file compiles alone.
+
+## Stages
+
+Most system tests wait, and the compilers do not. These costs decided what runs side by side:
+
+| work | CPU-seconds | a worker's use of a core |
+| --- | --- | --- |
+| the sanitized build; that for threads; the fuzzers' | 3,200; 600; 600 | |
+| the simulator and the unit tests; sanitized, from a sample | 620; about 5,000 | |
+| the ordinary system tests; sanitized, from a sample | 3,300; about 4,200 | 17%; about 22% |
+| the heavy tests | 1,300 | 42% |
+
+The heavy tests had three cores each, and all passed with one each on a saturated machine. So CI gives them one.
+
+Separate cores do not separate everything, since all network namespaces share Linux's routing lock ([436](bugs/436-tests-share-the-routing-lock.md)). The tests marked `alone`, the history checks, the system tests and the sanitized system tests therefore follow each other, and only the other work fills the remaining cores.
+Running the last two together would save about five minutes, and was not tried.
+
+| way to give a stage its cores | result |
+| --- | --- |
+| CTest's `PROCESSORS` and `PROCESSOR_AFFINITY` | It orders the stages well, but Debian's CTest 3.25 sets no affinity: every stage kept all 32 cores |
+| `taskset`, and `wait -n` for the next stage to end | It passed a small trial, but bash can forget a job that ends during a foreground command |
+| **`taskset`, and a pipe on which stages report** | kept |
+
+A background job of a script ignores SIGINT, and its children inherit that, so each stage restores the signal.
