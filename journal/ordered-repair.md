@@ -52,7 +52,7 @@ All recipients wait behind our gates, though, whatever their make.
 
 ## How it was measured
 
-All hosts were very busy, so **trust the counts**. Equal real runs differed by up to 1.9 times in processor time. Real runs are single, and none used `bench_run`.
+All hosts were very busy, so **trust the counts**. Equal real runs differed by up to 1.9 times in processor time. Real runs are single, and none had quiet cores.
 *Messages* are UPDATEs and route records. *Prefixes* are those announced or withdrawn on sessions, and *the fewest* is the difference between the two stable states. Measured prefixes include any churn.
 *Unordered* is the same program with sizes that nothing reaches, unless it says otherwise.
 
@@ -199,7 +199,7 @@ One trial applied it to changed rows but not to tables. It left all six idle cut
 - Three campaign seeds in four use tiny sizes, and liars falsify markers. No seed failed among 300 plain ones, 120 with features, 90 with a route server, 60 each with liars, overlaps and upgrades, 30 with upgrades and overlaps, 12 with MEDs, 11 with storms and 3 with reloads.
   Those, the other stories and the linter ran before the last rebase. After it, 90 plain seeds and 30 with upgrades ran again. An earlier form failed `--meds` seed 45 with a wait of 8 s, which did not recur with other timing and was not traced.
 - **The monitor is less strict in one way.** While markers show a wave, it lets routes and withdrawals wait, for at most 2 s after a neighbor became busy or another delivered. Its deadlines are unchanged. That change still needs an independent check.
-- **Never run:** the system tests, the sanitizers, the fuzzers, the dissector's change, `bench_run`, more than 600 daemons, several machines, and real daemons beside e0211dd8, BIRD, `[fib]`, reflectors, route servers or siblings. No test has a neighbor that is slow to read while it is busy.
+- **Never run:** the system tests, the sanitizers, the fuzzers, the dissector's change, a quiet machine, more than 600 daemons, several machines, and real daemons beside e0211dd8, BIRD, `[fib]`, reflectors, route servers or siblings. No test has a neighbor that is slow to read while it is busy.
 
 ## What is left before it can land
 

@@ -38,10 +38,41 @@ void RouterReplay::judge_kernel(const std::vector<TableGroup>& table) {
   }
 }
 
+// The nearest wider learned route is a customer's, and any internal neighbor to which it leads
+// originates this prefix too (docs/forwarding.md, "Own prefixes").
+bool RouterReplay::follows_a_customers_route(PrefixId own) const {
+  const auto is_safe = [&](std::uint32_t exit) {
+    const auto leads_there = [&](const Link& link) {
+      return bgp_identifier(link.neighbor) == exit;
+    };
+    const auto is_its_own = [&](const Offer& offer) {
+      return offer.stands() && offer.rank.path_length == 0 && identifier_of(offer.rank) == exit;
+    };
+    const auto link = std::ranges::find_if(self_.links, leads_there);
+    return link != self_.links.end() &&
+           (link->relation != Relation::internal || std::ranges::any_of(offers_[own], is_its_own));
+  };
+  const Nlri nlri = scenario_.prefixes.nlri(own);
+  const unsigned shortest = nlri.family == Family::ipv4 ? 8 : 16;
+  for (Bytes wider{nlri.bytes.begin(), nlri.bytes.end()}; wider[0] > shortest;) {
+    const unsigned length = --wider[0];
+    wider[1 + (length / 8)] &= ~(0x80U >> (length % 8));
+    wider.resize(1 + ((length + 7) / 8));
+    const std::optional<PrefixId> id = scenario_.prefixes.find({nlri.family, wider});
+    const Offer* best = id ? best_standing(offers_[*id]) : nullptr;
+    if (best == nullptr || best->rank.link == 0) continue;
+    return best->rank.source == Source::customer && std::ranges::all_of(exits_for(*id), is_safe);
+  }
+  return false;
+}
+
 RouterReplay::Exits RouterReplay::exits_for(PrefixId prefix) const {
   const Offer* best = best_standing(offers_[prefix]);
   if (best == nullptr) return {};
-  if (best->rank.link == 0) return {nowhere};
+  if (best->rank.link == 0) {
+    if (!is_request(*best) && follows_a_customers_route(prefix)) return {};
+    return {nowhere};
+  }
   if (is_request(*best)) return {discarded};
   const auto before_tie_breakers = [&](Rank rank) {
     return std::tuple{rank.source, rank.path_length,

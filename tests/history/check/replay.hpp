@@ -156,6 +156,7 @@ class RouterReplay {
   // kernel.cpp
   void judge_kernel(const std::vector<TableGroup>& table);
   [[nodiscard]] Exits exits_for(PrefixId prefix) const;
+  [[nodiscard]] bool follows_a_customers_route(PrefixId own) const;
 
   // commands.cpp
   void follow(const Announcement& announcement, bool begins);

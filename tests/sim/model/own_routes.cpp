@@ -36,9 +36,11 @@ std::optional<Attributes> own_attributes(const Blueprint& router, const Prefix& 
 }  // namespace
 
 std::optional<Route> own_route(const Blueprint& router, const Prefix& prefix) {
-  return own_attributes(router, prefix).transform([](Attributes attributes) {
-    return Route{.preference = std::numeric_limits<std::uint32_t>::max(),
-                 .attributes = std::move(attributes)};
+  // Both beat any learned route. A default route's own value marks it for export.
+  const std::uint32_t preference =
+      std::numeric_limits<std::uint32_t>::max() - (prefix.length() == 0 ? 1 : 0);
+  return own_attributes(router, prefix).transform([&](Attributes attributes) {
+    return Route{.preference = preference, .attributes = std::move(attributes)};
   });
 }
 

@@ -138,8 +138,9 @@ bool may_go(Side side, const Prefix& prefix, const Route& route) {
   if (stays_inside(side.router, route) || attributes.path_contains(to.who.asn)) return false;
   if (is_request(route)) return to.blackhole && to.relationship != customer;
   if (route.from != nullptr && attributes.has(Community::blackhole)) return false;
-  return to.relationship == customer || to.relationship == sibling || attributes.path.empty() ||
-         is_customers(route, side.router.self.asn);
+  if (to.relationship == customer || to.relationship == sibling) return true;
+  if (attributes.path.empty()) return prefix.length() != 0;
+  return is_customers(route, side.router.self.asn);
 }
 
 void mark_request(Side side, const Route& route, Attributes& sent) {
@@ -302,6 +303,7 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
   }
   if (to == internal) {
     rewrite_for_internal_neighbor(side, route, sent);
+    if (route.from == nullptr && prefix.length() == 0) sent.local_pref = 0;
   } else {
     sent = {.origin = sent.origin,
             .path = std::move(sent.path),
