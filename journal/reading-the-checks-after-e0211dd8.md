@@ -47,3 +47,11 @@ A failed stage cannot go unnoticed. Each reports its outcome, the script waits f
 
 Most tests have less of the machine, which makes their deadlines harder and a failure by chance likelier. A heavy test has one core in place of three, and the system tests run four to a core in place of two.
 Those marked `alone` have four cores, beside compilers. Each campaign of the history check keeps two cores, and the test of 1,000 daemons keeps 32.
+
+## A second reading
+
+The first whole run of CI, on 3c5d456b, failed two stories and the history check's campaign with kernel tables. The simulator's model and the history check still had the rules from before [1002](bugs/1002-part-of-a-customers-prefix-is-discarded.md) and 1003, and nobody had run them with those fixes.
+Both were taught the manual's rules, and the records that had failed then passed unchanged. Another model read those changes, the lab's stricter kernel check and the two changed setups.
+
+It found each as strict, with no limit, timing or seed changed: the history check still demands exactly one answer for each prefix. No planted bug covers its new branch.
+Before any campaign combines `--reflectors` with `--fib`, that branch must also compare the next hops of the two routes.

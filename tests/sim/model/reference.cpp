@@ -136,7 +136,7 @@ bool may_go(Side side, const Prefix& prefix, const Route& route) {
     return !is_internal(route) || route.from->reflector_client || to.reflector_client;
   }
   if (stays_inside(side.router, route) || attributes.path_contains(to.who.asn)) return false;
-  if (is_request(route)) return to.blackhole && to.relationship != customer;
+  if (is_request(route)) return to.blackhole && to.relationship != customer && prefix.length() != 0;
   if (route.from != nullptr && attributes.has(Community::blackhole)) return false;
   if (to.relationship == customer || to.relationship == sibling) return true;
   if (attributes.path.empty()) return prefix.length() != 0;
@@ -150,7 +150,8 @@ void mark_request(Side side, const Route& route, Attributes& sent) {
   if (stays_inside(side.router, route)) add(sent, Community::no_export_subconfed);
 }
 
-void rewrite_for_internal_neighbor(Side side, const Route& route, Attributes& sent) {
+void rewrite_for_internal_neighbor(Side side, const Prefix& prefix, const Route& route,
+                                   Attributes& sent) {
   if (is_internal(route)) {
     sent.next_hop = route.attributes.next_hop;
     sent.originator = sent.originator.value_or(route.from->who.id);
@@ -158,6 +159,7 @@ void rewrite_for_internal_neighbor(Side side, const Route& route, Attributes& se
   }
   if (side.removes_meds && route.from != nullptr && !is_internal(route)) sent.med.reset();
   sent.local_pref = route.from == nullptr ? 400 : route.preference;
+  if (route.from == nullptr && prefix.length() == 0) sent.local_pref = 0;
   if (sent.has(Community::graceful_shutdown)) sent.local_pref = 0;
   // The tag says that a route may go up, so a reflector drops it from one that may not go out.
   sent.large_communities.clear();
@@ -302,8 +304,7 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
     sent.only_to_customer = sent.only_to_customer.value_or(route.from->who.asn);
   }
   if (to == internal) {
-    rewrite_for_internal_neighbor(side, route, sent);
-    if (route.from == nullptr && prefix.length() == 0) sent.local_pref = 0;
+    rewrite_for_internal_neighbor(side, prefix, route, sent);
   } else {
     sent = {.origin = sent.origin,
             .path = std::move(sent.path),
