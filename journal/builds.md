@@ -48,3 +48,22 @@ Running the last two together would save about five minutes, and was not tried.
 | **`taskset`, and a pipe on which stages report** | kept |
 
 A background job of a script ignores SIGINT, and its children inherit that, so each stage restores the signal.
+
+## The stages' times
+
+These are from a run of 3c5d456b on 32 cores, with empty build folders. It was stopped after 19 minutes, since two checkers had failed.
+
+| stage | cores | seconds | cores in use |
+| --- | --- | --- | --- |
+| build | 32 | 91 | 20 |
+| 1,000 daemons | 32 | 55 | 9 |
+| `alone` | 4 | 243 | 0.8 |
+| the sanitized build; that for threads | 14; 10 | 256; 85 | 12.6; 8.6 |
+| lint | 14 | 421 | 13.2 |
+| the simulator and the unit tests | 4 | 179 | 3.8 |
+| the history check; sanitized | 10; 14 | 137; 196 | 2.8; 8.0 |
+| `heavy` | 8 | 387 | 3.4 |
+| the fuzzers | 10 | 113 | 8.3 |
+| the system tests | 16 | 315 | 10.1 |
+
+The sanitized system tests then waited for 18 cores while the sanitized simulator held 16, so that one now has 14. Beside other work on the same cores, an earlier run took twice as long.
