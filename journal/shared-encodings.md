@@ -51,6 +51,22 @@ A first summary of refusals listed only the recipients for each page. Looking up
 
 Letting any recipient join a transfer is one line. With 1,000 reflector clients that call over 30 s, the last route leaves 0.3 s after the last call, in place of 28 s. The peak is 202 MiB in place of 710.
 
+## On quiet cores
+
+Commit 3c5d456b ran in turn with e0211dd8, with 8 cores for the router and 500 filters. Cells are seconds / peak MiB / the 99th percentile of unrelated changes. The old commit's first run had a busy host, and its third was left out for lack of time.
+
+| | load | drop | export |
+| --- | --- | --- | --- |
+| e0211dd8 | 68.5 / 182 / 0.077 | 39.9 / 207 / 8.25 | 107.8 / 197 / 0.028 |
+| | 43.8 / 183 / 0.055 | 30.2 / 203 / 6.61 | 85.1 / 205 / 0.020 |
+| 3c5d456b | 11.5 / 177 / 0.045 | 5.18 / 193 / 0.085 | 2.84 / 201 / 0.051 |
+| | 9.37 / 180 / 0.042 | 3.80 / 196 / 0.047 | 2.57 / 206 / 0.061 |
+| | 10.6 / 180 / 0.056 | 4.48 / 196 / 0.049 | 2.71 / 204 / 0.051 |
+| target, s | 5 | 3 | 3 |
+
+Only the reload meets its target, and unrelated changes wait twice as long during it.
+The ordinary border did not clearly change: it loaded in 2.76, 2.68 and 3.00 s against 4.02, 2.71 and 3.36, and failed over in 0.58, 0.43 and 0.63 s against 1.08, 0.57 and 1.05. Nor did the route server, with 1.44, 0.96 and 1.01 s against 1.34, 0.94 and 1.16.
+
 ## Memory
 
 Sharing first raised the peak of the small run with filters from 74 MiB to about 90. Each recipient kept an output buffer for a whole round of 60 KB.

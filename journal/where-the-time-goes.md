@@ -137,4 +137,4 @@ Cells are medians for the new commit, and the last column has all three runs of 
 **The crowded mesh is neither faster nor slower, within the noise.** The small patches' 9% of a cold start, seen among 200 daemons, does not show here. Only the large member's return lies outside the old range, and returns repeat badly. Memory rose from 47.2 to 47.4 GiB.
 
 The last router waited 0.35 to 0.57 s for detection in a member's cut, and 1.5 to 1.8 s in the partition. In the cold start and the heal it waited for a core, behind others that send about twice the fewest prefixes. That is work for ordered repair.
-Two of the three heals ended with a tail of 1.5 and 2.9 s that the lab put down to a hold. The old commit's tails were at most 0.9 s. This was not traced.
+Two of the three heals ended with a tail of 1.5 and 2.9 s that the lab put down to a hold. The old commit's tails were at most 0.9 s. [Bug 1031](bugs/1031-heals-end-with-a-longer-hold.md) follows that up.
