@@ -67,3 +67,6 @@ These are from a run of 3c5d456b on 32 cores, with empty build folders. It was s
 | the system tests | 16 | 315 | 10.1 |
 
 The sanitized system tests then waited for 18 cores while the sanitized simulator held 16, so that one now has 14. Beside other work on the same cores, an earlier run took twice as long.
+
+A whole run of 2df59e4f from empty folders took 1,661 s, which misses the target of 25 minutes. Lint, with 495 s on 14 cores, held up the history checks. So the sanitized build now gets 28 cores, and lint 24 after it.
+The sanitized simulator took 505 s on 14 cores, and the sanitized system tests 347 s on 18. [One of those failed](bugs/1032-few-losses-wait-on-a-busy-host.md).
