@@ -13,7 +13,9 @@ local MARKER = string.rep("\255", 16)
 local MOST_ENTRIES, BLOCK_SIZE, LONGEST_LABEL = 4096, 64, 32
 local TAIL_MARK, LONGEST_TAIL = 0xffffffff, 32
 local kinds = { "NAME", "WANT", "BODY", "HAVE", "REFUSE", "FORGET", "PATH", "ANNOUNCE", "WITHDRAW",
-                "BLAME", "ASK", "ANSWER", "WAIT", "SYNC", "SYNCED", "ASK_ROUTE", "ANSWER_ROUTE", "LOSS" }
+                "BLAME", "ASK", "ANSWER", "WAIT", "SYNC", "SYNCED", "ASK_ROUTE", "ANSWER_ROUTE", "LOSS",
+                "MARKER" }
+local stages = { [0] = "below", "spares below", "up", "above", "spares above", "down", "done" }
 local THESE, ALL_BUT, WORDS = 0, 1, 2
 local forms = { [THESE] = "these entries", [ALL_BUT] = "all entries but these", [WORDS] = "words" }
 local families = { "IPv4", "IPv6" }
@@ -41,6 +43,11 @@ local fields = {
   reporter = ProtoField.uint32("kcat.reporter", "AS that lost the link"),
   hops = ProtoField.uint8("kcat.hops", "Times that it may be passed on", base.DEC, nil, 0x7f),
   other_provider = ProtoField.uint8("kcat.other_provider", "Has another provider", base.DEC, nil, 0x80),
+  stage = ProtoField.uint8("kcat.stage", "First unfinished stage", base.DEC, stages),
+  crossed = ProtoField.uint8("kcat.crossed", "ASes that the wave has crossed"),
+  losses = ProtoField.bool("kcat.losses", "The wave began with a loss", 8, nil, 1),
+  abstains = ProtoField.bool("kcat.abstains", "The sender orders nothing", 8, nil, 2),
+  lone = ProtoField.bool("kcat.lone", "The routes since the last marker are lone", 8, nil, 4),
 }
 kcat.fields = fields
 local malformed = ProtoExpert.new("kcat.malformed", "Malformed message about catalogs",
@@ -235,6 +242,14 @@ local function read_record(kind, body, pinfo, tree)
     return tree:add(fields.serial, body.take(2))
   end
   if kind == "ASK_ROUTE" then return read_example(body, tree) end
+  if kind == "MARKER" then
+    tree:add(fields.stage, body.take(1))
+    tree:add(fields.crossed, body.take(1))
+    local flags = body.take(1)
+    tree:add(fields.losses, flags)
+    tree:add(fields.abstains, flags)
+    return tree:add(fields.lone, flags)
+  end
   if kind == "LOSS" then
     tree:add(fields.identity, body.take(4))
     tree:add(fields.reporter, body.take(4))

@@ -46,13 +46,17 @@ enum class Kind : std::uint8_t {
   synced,
   ask_route,
   answer_route,
-  loss
+  loss,
+  marker
 };
+
+inline constexpr std::uint8_t last_stage = 6;  // "done"
 
 // The second capability has the same code, these bytes and then two bytes of features.
 inline constexpr std::array<std::uint8_t, 4> features_magic{'K', 'R', 'F', 'T'};
 inline constexpr std::uint16_t route_questions = 1;
 inline constexpr std::uint16_t losses = 2;
+inline constexpr std::uint16_t markers = 4;
 
 inline std::uint16_t features_in(View value) {
   const bool is_ours = value.size() >= 6 && std::ranges::equal(value.first(4), features_magic);
@@ -60,6 +64,7 @@ inline std::uint16_t features_in(View value) {
 }
 
 inline bool is_allowed(Kind kind, std::uint16_t features) {
+  if (kind == Kind::marker) return (features & markers) != 0;
   return kind <= Kind::synced || (features & (kind == Kind::loss ? losses : route_questions)) != 0;
 }
 

@@ -30,6 +30,7 @@ struct Record {
   Body prefix;                 // of an ASK_ROUTE
   std::uint16_t distance = 0;  // the same
   Loss loss;
+  std::uint8_t stage = 0;  // of a MARKER
   // Bindings adds these to a record with a set.
   std::shared_ptr<const Catalog> catalog;
   std::vector<std::uint16_t> entries;
@@ -182,7 +183,7 @@ inline void read_example(Fields& fields, Record& record) {
 inline Record read_record(Fields& fields) {
   Record record{.kind = Kind{static_cast<std::uint8_t>(fields.number(1))}};
   const Kind kind = record.kind;
-  require(kind >= Kind::name && kind <= Kind::loss, "a record's kind is unknown");
+  require(kind >= Kind::name && kind <= Kind::marker, "a record's kind is unknown");
   if (kind <= Kind::forget || kind == Kind::announce || kind == Kind::withdraw)
     record.number = fields.number(2);
   if (kind == Kind::path || kind == Kind::announce || (kind >= Kind::ask && kind <= Kind::wait))
@@ -206,6 +207,11 @@ inline Record read_record(Fields& fields) {
       record.loss.reporter = fields.number(4);
       record.loss.lost = fields.number(4);
       record.loss.hops = fields.number(1);
+      break;
+    case Kind::marker:
+      record.stage = fields.number(1);
+      require(record.stage <= last_stage, "a MARKER's stage is unknown");
+      fields.take(2);
       break;
     case Kind::ask_route:
       read_example(fields, record);

@@ -85,6 +85,9 @@ inline Body blame_record(std::uint32_t asn, std::uint8_t flags = 0,
                 number(milliseconds, 2));
 }
 
+inline Body marker_record(std::uint8_t stage, std::uint8_t hops = 0, std::uint8_t flags = 0) {
+  return {std::to_underlying(Kind::marker), stage, hops, flags};
+}
 inline Body ask_record(std::uint16_t path) { return begin_record(Kind::ask, path); }
 inline Body wait_record(std::uint16_t path) { return begin_record(Kind::wait, path); }
 inline Body answer_record(std::uint16_t path) { return begin_record(Kind::answer, path); }

@@ -5,7 +5,8 @@ add_library(kestrel_sim STATIC ${sources})
 target_include_directories(kestrel_sim PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(kestrel_sim PUBLIC kestrel_handover kestrel_config_file)
 
-add_executable(kestrel-sim main.cpp study/corners.cpp study/study.cpp)
+add_executable(kestrel-sim main.cpp study/corners.cpp study/crowd.cpp study/study.cpp
+                           study/waves.cpp)
 target_link_libraries(kestrel-sim kestrel_sim kestrel_lab CLI11::CLI11)
 foreach(first RANGE 1 300 50)
   add_test(NAME sim_seeds_${first} COMMAND kestrel-sim campaign --first ${first} --seeds 50)

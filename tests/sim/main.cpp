@@ -7,6 +7,7 @@
 #include "sim/campaign/campaign.hpp"
 #include "sim/study/corners.hpp"
 #include "sim/study/study.hpp"
+#include "sim/study/waves.hpp"
 
 namespace {
 
@@ -90,6 +91,7 @@ int run_campaigns(const CampaignOptions& options) {
   fmt::print("{} second choices sent to a route server's clients\n", total.second_choices);
   fmt::print("{} questions asked; {} losses passed on; {} lies told\n", total.questions,
              total.losses, total.lies);
+  fmt::print("{} waves ended on sessions\n", total.waves);
   fmt::print("{} of {} seeds failed\n", failures, options.seeds);
   return failures == 0 ? 0 : 1;
 }
@@ -109,6 +111,18 @@ void add_study_command(CLI::App& app, StudyOptions& options) {
   study->add_flag("--sudden", options.is_lag_sudden, "that lag begins with each event");
   study->add_option("--shape", options.recipe.shape, "as in kestrel-lab generate")
       ->transform(CLI::CheckedTransformer(shapes));
+}
+
+CLI::App* add_waves_command(CLI::App& app, WaveOptions& options) {
+  CLI::App* waves = app.add_subcommand("waves", "measure large repairs on idle or crowded hosts");
+  waves->add_option("scenario", options.scenario, "a folder from kestrel-lab generate")->required();
+  waves->add_option("--seed", options.seed, "of the timing");
+  waves->add_option("--cores", options.machines.cores, "that the routers share");
+  waves->add_option("--slowness", options.machines.slowness, "of those cores");
+  waves->add_option("--delay", options.delay_ms, "of each link, in ms");
+  waves->add_flag("--unordered", options.is_unordered, "no change counts as large");
+  waves->add_flag("--probes", options.sends_probes, "time unrelated changes during each event");
+  return waves;
 }
 
 }  // namespace
@@ -145,10 +159,12 @@ int main(int argc, char** argv) try {
   unsigned trials = 4;
   CLI::App* corners = app.add_subcommand("corners", "measure the repairs that are hard to pace");
   corners->add_option("--trials", trials, "how many of each kind")->check(CLI::PositiveNumber);
+  WaveOptions wave_options;
+  const CLI::App* waves = add_waves_command(app, wave_options);
   CLI11_PARSE(app, argc, argv);
   if (*corners) return study_corners(trials) ? 0 : 1;
   if (*campaign) return run_campaigns(options);
-  run_study(study);
+  *waves ? study_waves(wave_options) : run_study(study);
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "kestrel-sim: %s\n", error.what());

@@ -65,6 +65,7 @@ class Installer : private RowFollower {
   // Call after each event, such as a read. The rows of one that has changed only a few are *lone*.
   void end_event();
   void forget_event() { in_event_.clear(); }
+  [[nodiscard]] std::span<const RowId> lone_rows() const { return lone_; }
   std::vector<RowId> take_lone_rows() {
     forget_event();
     return std::exchange(lone_, {});

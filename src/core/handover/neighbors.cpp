@@ -44,6 +44,7 @@ struct SavedSession {
   Bytes our_open;
   Instant last_heard;
   std::vector<NeighborNumber> further_numbers;  // under which its further paths are saved
+  Order::Exchange markers;
   // Set if any are in use, so that a program which could not read their records refuses the state.
   std::optional<std::uint16_t> features{};
 
@@ -54,6 +55,7 @@ struct SavedSession {
     archive("our open", our_open);
     archive("last heard", last_heard);
     archive("further number", further_numbers);
+    archive("markers?", markers);
     archive("features", features);
   }
 };
@@ -88,6 +90,7 @@ void load_session(Loading& loading, Neighbor& neighbor, const SavedSession& save
     throw Error{"a session uses features that it lacks"};
   neighbor.take_over_session(saved.last_heard);
   loading.router.rib().exporter().cancel_resend(neighbor.slot());
+  loading.router.rib().exporter().order().take_over(neighbor.slot(), saved.markers);
   loading.slots[saved.neighbor] = neighbor.slot();
   for (const NeighborNumber number : saved.further_numbers) {
     if (neighbor.received_paths() == nullptr) return;  // they were an earlier session's
@@ -116,6 +119,7 @@ void save_neighbors(Router& router, Saver& state) {
                    open.bytes().subspan(header_size),
                    router.selection().sources()[neighbor->slot()].last_heard,
                    {neighbor->slots().begin() + 1, neighbor->slots().end()},
+                   router.output().order().exchange_with(neighbor->slot()),
                    features != 0 ? std::optional{features} : std::nullopt}
           .carry(record);
       connection->carry(record);

@@ -1,1 +1,1 @@
-kestrel_library(output kestrel_decision)
+kestrel_library(output kestrel_order)

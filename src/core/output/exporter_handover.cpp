@@ -22,6 +22,7 @@ void Exporter::cancel_resend(Slot slot) {
 }
 
 void Exporter::schedule_taken_over(std::span<const SlotMask> differing) {
+  order().forget_changes();
   for (const auto& outbox : banks_) {
     const SlotMask those = differing[outbox->recipients().bank()];
     for (RowId row = 0; row < table_.rows.end(); ++row) {

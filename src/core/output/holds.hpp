@@ -3,6 +3,7 @@
 #include <random>
 
 #include "core/decision/installer.hpp"
+#include "core/order/gates.hpp"
 #include "core/output/blames.hpp"
 #include "core/output/hunts.hpp"
 #include "core/output/questions.hpp"
@@ -27,9 +28,9 @@ class Holds : private RowFollower {
   using LeavesOut = std::function<bool(OfferId, OfferId, OfferId)>;
 
   // `released(row)` hears of a hold that ends without a decision.
-  Holds(Table& table, Installer& installer, std::uint64_t seed, Questions::Senders send,
-        std::function<void(RowId)> released, std::function<bool(OfferId)> has_audience,
-        LeavesOut leaves_out);
+  Holds(Table& table, Installer& installer, const Gates& gates, std::uint64_t seed,
+        Questions::Senders send, std::function<void(RowId)> released,
+        std::function<bool(OfferId)> has_audience, LeavesOut leaves_out);
 
   void set_time(Instant now) { now_ = now; }
   void set_own_id(RouterId id) { own_id_ = id; }
@@ -39,6 +40,9 @@ class Holds : private RowFollower {
   void review(std::span<Decision> decisions);
   // Call when all is decided. Says when to call again.
   Instant run();
+  // Ends the holds and stays that a wave makes needless.
+  void yield_to_wave();
+  [[nodiscard]] const RowSet& active() const { return active_; }
 
   [[nodiscard]] Cause cause(RowId row) const {
     return active_.has(row) ? rows_[row].cause : Cause::none;
@@ -108,6 +112,7 @@ class Holds : private RowFollower {
 
   Table& table_;
   Installer& installer_;
+  const Gates& gates_;
   Blames blames_;
   Questions questions_;
   Hunts hunts_{table_};

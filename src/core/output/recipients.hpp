@@ -25,6 +25,7 @@ struct Recipient {
   Buffer* out = nullptr;
   OutputCounters* counters = nullptr;
   bool takes_catalogs = false;
+  bool takes_markers = false;
 };
 
 // All that puts a recipient into a route's audience, or keeps it out. Audiences are made from
@@ -71,6 +72,8 @@ class Recipients {
   [[nodiscard]] Bank bank() const { return bank_; }
   [[nodiscard]] SlotMask all() const { return masks_.all; }
   [[nodiscard]] SlotMask internal() const { return masks_.internal; }
+  [[nodiscard]] SlotMask customers() const { return masks_.customers; }  // and siblings
+  [[nodiscard]] SlotMask reflector_clients() const { return masks_.reflector_clients; }
   // Those who get nearly every route.
   [[nodiscard]] SlotMask customers_and_clients(Family family) const {
     return (masks_.customers & masks_.families[family]) | masks_.clients_by_family[family];

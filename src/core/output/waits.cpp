@@ -151,12 +151,16 @@ void Waits::start_deadline(RowId row, OfferId route) {
       deadline = {std::min(deadline.second, deadline_for(route))};
     }
   }
-  if (is_held && has_failed(table_.source_of(route)) && holds_.cause(row) != Holds::Cause::none)
-    limit_by_doubt(row, second_of(now_ + longest_hold_of_a_failover));
+  if (is_held && holds_.cause(row) != Holds::Cause::none) limit_if_failover(row, route);
   // What a link in doubt delivers may have been under way since it first fell silent.
   if (const Source& source = table_.source_of(route);
       is_held && !source.is_usable() && source.last_heard > source.heard_before_doubt)
     limit_by_doubt(row, second_of(source.heard_before_doubt + source.grace - time_to_withdraw));
+}
+
+void Waits::limit_if_failover(RowId row, OfferId route) {
+  if (has_failed(table_.source_of(route)))
+    limit_by_doubt(row, second_of(now_ + longest_hold_of_a_failover));
 }
 
 void Waits::add_cohorts(RowId row, OfferId route) {

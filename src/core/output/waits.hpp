@@ -74,6 +74,8 @@ class Waits : private RowFollower {
   // Call before those who are up to date with this route come to be owed the row. A deadline
   // counts only while someone holds a stale route.
   void start_deadline(RowId row, OfferId route);
+  // Call after that, for a wait of the caller's own.
+  void limit_if_failover(RowId row, OfferId route);
   // A wait has none while the route that was installed before it works. But a recipient that is set
   // aside may hold another.
   [[nodiscard]] bool has_deadline(RowId row) const { return !works(row, deadlines_[row].held); }
@@ -109,6 +111,9 @@ class Waits : private RowFollower {
   [[nodiscard]] Standing standing(RowId row) const {
     if (!untaken_.has(row)) return Standing::taken;
     return failing_.has(row) ? Standing::failing : Standing::behind;
+  }
+  [[nodiscard]] bool has_kernel_taken_all_but(const RowSet& rows) const {
+    return untaken_.is_within(rows);
   }
   void set_standing(RowId row, Standing standing);
   [[nodiscard]] bool withholds_own_routes() const { return withholds_own_routes_; }

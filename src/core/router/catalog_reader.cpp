@@ -108,6 +108,10 @@ CatalogReader::Outcome CatalogReader::take(const Record& record) {
     case RecordKind::synced:
       sync.confirmed = record.serial;
       break;
+    case RecordKind::marker:
+      rib.catalog_importer().commit(source);
+      exporter.take_marker(source, record.marker);
+      break;
   }
   return {};
 }

@@ -48,7 +48,8 @@ void Housekeeper::release_vacant_pages() {
 
 Instant Housekeeper::merge_rows(Instant now, std::size_t rows_in_a_slice) {
   Table& table = parts_.table;
-  if (parts_.exporter.waits().crowding().is_crowded(now - merge_interval) &&
+  if ((parts_.exporter.waits().crowding().is_crowded(now - merge_interval) ||
+       parts_.exporter.order().last_waited() > now - merge_interval_after_splits) &&
       !table.budget.is_short())
     return now + merge_interval_after_splits;
   if (pages_to_merge_.empty()) {

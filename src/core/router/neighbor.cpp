@@ -219,7 +219,7 @@ Bytes Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
     if (!had_sent_its_table && has_sent_its_table() &&
         config_.session.relationship == Relationship::route_server_client)
       parts_.rib.exporter().forget_event();
-    parts_.rib.exporter().end_event();
+    parts_.rib.exporter().end_input(slot_, bytes.size() - unread.size());
     review_quarantine(now);
     if (help_ || quarantine_.is_in_force()) timers_changed();
   }
@@ -415,9 +415,10 @@ void Neighbor::join_table(Instant last_heard) {
     source.costs = kernel->source_up(slot_, config_.session);
   }
   unclaimed_ = {};
-  parts_.rib.add_neighbor(source, import_profile(slot_, connection.link, connection.agreement),
-                          {export_profile(connection), &connection.output(), &history_.sent,
-                           connection.agreement.catalogs});
+  parts_.rib.add_neighbor(
+      source, import_profile(slot_, connection.link, connection.agreement),
+      {export_profile(connection), &connection.output(), &history_.sent,
+       connection.agreement.catalogs, connection.agreement.features().has(Feature::markers)});
   if (connection.agreement.features().has(Feature::route_questions))
     parts_.rib.exporter().holds().questions().allow_examples(slot_);
   join_with_further_slots();

@@ -11,6 +11,9 @@ using enum RecordKind;
 using Form = EncodedSet::Form;
 
 constexpr std::uint8_t several_flag = 1;
+constexpr std::uint8_t losses_flag = 1;
+constexpr std::uint8_t abstains_flag = 2;
+constexpr std::uint8_t lone_flag = 4;
 constexpr unsigned form_shift = 14;
 constexpr std::size_t word_size = sizeof(std::uint64_t);
 
@@ -28,6 +31,7 @@ bool has_path(RecordKind kind) {
 bool is_known(RecordKind kind, Features features) {
   if (kind == ask_route || kind == answer_route) return features.has(Feature::route_questions);
   if (kind == loss) return features.has(Feature::losses);
+  if (kind == marker) return features.has(Feature::markers);
   return kind >= name && kind <= synced;
 }
 
@@ -78,6 +82,24 @@ const char* read_example(Reader& reader, RouteExample& example) {
   return nullptr;
 }
 
+// Unknown flags are ignored.
+const char* read_marker(Reader& reader, Marker& read) {
+  read.stage = Stage{reader.u8()};
+  read.hops = reader.u8();
+  const std::uint8_t flags = reader.u8();
+  read.has_losses = (flags & losses_flag) != 0;
+  read.abstains = (flags & abstains_flag) != 0;
+  read.ends_lone = (flags & lone_flag) != 0;
+  return read.stage > Stage::done ? "a marker's stage is unknown" : nullptr;
+}
+
+void encode_marker(Marker one, Buffer& out) {
+  out.u8(std::to_underlying(one.stage));
+  out.u8(one.hops);
+  out.u8((one.has_losses ? losses_flag : 0) | (one.abstains ? abstains_flag : 0) |
+         (one.ends_lone ? lone_flag : 0));
+}
+
 void encode_lead(Form form, std::size_t count, Buffer& out) {
   out.u16(static_cast<std::uint16_t>(std::to_underlying(form) << form_shift | count));
 }
@@ -110,6 +132,7 @@ std::expected<void, Notification> read_record(Reader& reader, Record& record, Fe
   if (kind == blame) record.time = Milliseconds{reader.u16()};
   if (kind == ask_route) fault = read_example(reader, record.example);
   if (kind == loss) record.loss = read_loss(reader);
+  if (kind == marker) fault = read_marker(reader, record.marker);
   if (kind == path && record.bytes.size() > largest_specimen) fault = "a specimen is too long";
   if (!reader.ok()) fault = "a record is cut short";
   if (fault != nullptr) return malformed_catalogs(fault);
@@ -161,6 +184,8 @@ void encode(const Record& record, Buffer& out) {
     out.u32(std::to_underlying(record.loss.reporter));
     out.u32(std::to_underlying(record.loss.lost));
     out.u8(record.loss.hops | (record.loss.has_other_provider ? other_provider_bit : 0));
+  } else if (record.kind == marker) {
+    encode_marker(record.marker, out);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "core/base/time.hpp"
 #include "core/wire/catalog_body.hpp"
 #include "core/wire/features.hpp"
+#include "core/wire/marker.hpp"
 #include "core/wire/message.hpp"
 
 // The records of docs/catalogs.md.
@@ -29,7 +30,8 @@ enum class RecordKind : std::uint8_t {
   synced,
   ask_route,
   answer_route,
-  loss
+  loss,
+  marker
 };
 
 inline constexpr std::uint8_t catalogs_version = 3;
@@ -87,6 +89,7 @@ struct Record {
   std::uint16_t path = 0;
   RouteExample example{};
   Loss loss{};
+  Marker marker{};
 };
 
 std::unexpected<Notification> malformed_catalogs(std::string_view why);

@@ -7,7 +7,7 @@ namespace kestrel {
 
 // Records beyond those of the catalog capability's version (docs/catalogs.md). Each is a bit of a
 // capability of its own, and is in use on a session with catalogs if both OPENs have it.
-enum class Feature : std::uint16_t { route_questions = 1, losses = 2 };
+enum class Feature : std::uint16_t { route_questions = 1, losses = 2, markers = 4 };
 
 struct Features {
   std::uint16_t bits = 0;
@@ -21,6 +21,6 @@ struct Features {
   bool operator==(const Features&) const = default;
 };
 
-inline constexpr Features our_features{0b11};
+inline constexpr Features our_features{0b111};
 
 }  // namespace kestrel

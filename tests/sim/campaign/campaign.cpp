@@ -11,12 +11,13 @@ namespace {
 class Campaign {
  public:
   Campaign(Seed seed, const CampaignSettings& settings)
-      : net_{seed}, dice_{net_.world().dice}, settings_{settings} {}
+      : net_{seed}, dice_{net_.world().dice}, settings_{settings}, seed_{seed} {}
 
   Outcome run() {
     if (settings_.has_features) {
       features_.emplace(net_, layout_, origins_, std::bind_front(&Campaign::undo_later, this));
     }
+    choose_sizes(Dice{seed_});
     if (settings_.has_liars) choose_liars();
     for (const auto& [one, other] : layout_.links) {
       if (settings_.has_rests && dice_.one_in(2)) net_.rest_bfd(one, other);
@@ -44,6 +45,16 @@ class Campaign {
   Layout lay_out() {
     net_.world().is_narrated = settings_.is_narrated;
     return sim::lay_out(net_, settings_);
+  }
+
+  // Few of these tables are large enough for a wave. The dice are apart, so no seed's events
+  // change.
+  void choose_sizes(Dice dice) {
+    if (dice.one_in(4)) return;
+    for (RouterIndex router = 0; router < net_.size(); ++router) {
+      net_.node(router).temper.sizes = {dice.pick(std::array<std::size_t, 3>{0, 4, 40}),
+                                        dice.pick(std::array<std::size_t, 4>{0, 0, 4, 64})};
+    }
   }
 
   // From a few routers to all of them.
@@ -295,6 +306,7 @@ class Campaign {
   SimulatedExchange net_;
   Dice& dice_;
   CampaignSettings settings_;
+  Seed seed_;
   Layout layout_ = lay_out();
   Origins origins_{net_, layout_};
   std::optional<Features> features_;

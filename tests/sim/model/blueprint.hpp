@@ -9,6 +9,7 @@
 
 #include "core/config/config.hpp"
 #include "core/policy/roa_table.hpp"
+#include "core/session/host.hpp"
 
 // What an operator wants of one router. The router gets it as a Config; the reference reads it
 // directly.
@@ -130,6 +131,14 @@ struct Blueprint {
   bool has_source = false;
   bool passes_no_export = false;  // as a route server
   bool has_standard_meds = false;
+
+  [[nodiscard]] Link link_to(RouterIndex neighbor) const {
+    const Identity& remote = neighbors.at(neighbor).who;
+    return {.local = {self.address, self.port()},
+            .remote = {remote.address, remote.port()},
+            .ipv4 = self.address,
+            .ipv6 = self.next_hop(Family::ipv6)};
+  }
 
   [[nodiscard]] bool reflects() const {
     return std::ranges::any_of(neighbors, [](const auto& entry) {

@@ -12,11 +12,12 @@ constexpr std::size_t most_histories = 1000;
 
 Tally& Tally::operator+=(const Tally& other) {
   for (const auto counter :
-       {&Tally::messages, &Tally::announced, &Tally::withdrawn, &Tally::repeated,
-        &Tally::sessions_lost, &Tally::held, &Tally::announced_by_name, &Tally::bodies,
-        &Tally::refusals, &Tally::forgotten, &Tally::last_resorts, &Tally::suspicions,
-        &Tally::blackholes, &Tally::shared, &Tally::leases_ended, &Tally::second_choices,
-        &Tally::questions, &Tally::losses, &Tally::lies}) {
+       {&Tally::messages,      &Tally::announced, &Tally::withdrawn,         &Tally::repeated,
+        &Tally::sessions_lost, &Tally::held,      &Tally::announced_by_name, &Tally::bodies,
+        &Tally::refusals,      &Tally::forgotten, &Tally::last_resorts,      &Tally::suspicions,
+        &Tally::blackholes,    &Tally::shared,    &Tally::leases_ended,      &Tally::second_choices,
+        &Tally::questions,     &Tally::waves,     &Tally::unordered,         &Tally::losses,
+        &Tally::lies}) {
     this->*counter += other.*counter;
   }
   return *this;

@@ -25,8 +25,10 @@ struct Tally {
   std::uint64_t leases_ended = 0;
   std::uint64_t second_choices = 0;  // sent to a route server's client in place of the best
   std::uint64_t questions = 0;
-  std::uint64_t losses = 0;  // LOSS records
-  std::uint64_t lies = 0;    // records lost, changed or invented
+  std::uint64_t waves = 0;      // that have ended, once for each neighbor
+  std::uint64_t unordered = 0;  // routes sent to another AS outside any
+  std::uint64_t losses = 0;     // LOSS records
+  std::uint64_t lies = 0;       // records lost, changed or invented
 
   Tally& operator+=(const Tally& other);
 };
@@ -67,6 +69,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   // Another router has taken its place.
   void after_upgrading();
   void set_running_since(Instant since) { running_since_ = since; }
+  void set_has_lone_changes(bool has) { has_lone_changes_ = has; }
   void set_worst_lag(Duration lag) { worst_lag_ = lag; }
   // A route that is the best again has ceased to stay, even if the router has more work.
   void when_busy();
@@ -124,13 +127,18 @@ class Monitor : private NeighborObserver, private TableObserver {
   void note_loss(const LiveSession& session, const catalogs::Loss& loss);
   void hear_questions(Socket& socket, const Transcript::Statement& statement) const;
   void check_answers() const;
+  bool note_markers(const LiveSession& session, std::span<const catalogs::Record> records,
+                    Transcript::Statement& statement);
+  void hear_marker(Socket& socket, const Transcript::Statement& statement) const;
+  void check_done(const LiveSession& session) const;
+  [[nodiscard]] Instant end_of_gates() const;
   void note_installation(const Prefix& prefix);
   void check_withdrawal_may_wait(const LiveSession& session, const Prefix& prefix) const;
   void check_route_may_wait(const LiveSession& session, const Prefix& prefix,
                             const Transcript::Told& told) const;
   void hear_replies(Socket& socket, const Transcript::Statement& statement) const;
   void note_routes(const LiveSession& session, std::vector<Prefix> prefixes,
-                   const Transcript::SharedAttributes& attributes);
+                   const Transcript::SharedAttributes& attributes, bool is_in_a_wave);
   void note_withdrawal(const LiveSession& session, const Prefix& prefix);
   void note_announcement(const LiveSession& session, const Prefix& prefix,
                          const Transcript::SharedAttributes& attributes);
@@ -213,6 +221,10 @@ class Monitor : private NeighborObserver, private TableObserver {
   bool removes_meds_ = removes_meds();
   Instant audit_at_ = never;
   Instant last_loss_due_;
+  Instant last_change_;
+  Instant said_busy_at_;
+  mutable Instant gates_ended_at_;  // as last worked out
+  bool has_lone_changes_ = true;
   std::uint64_t last_resorts_ = 0;
 };
 

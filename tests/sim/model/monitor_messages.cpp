@@ -69,23 +69,26 @@ void Monitor::note_update(const LiveSession& session, Bytes body) {
   }
   ++tally_.messages;
   for (const Nlri nlri : update.withdrawn) {
-    if (!nlri.bytes.empty()) note_routes(session, prefixes_of(nlri), nullptr);
+    if (!nlri.bytes.empty())
+      note_routes(session, prefixes_of(nlri), nullptr, transcript.has_said_busy);
   }
   for (const Announcement& announcement : update.announced) {
     if (announcement.nlri.bytes.empty()) continue;
     auto attributes = std::make_shared<Attributes>(update.attributes);
     attributes->next_hop = announcement.next_hop;
-    note_routes(session, prefixes_of(announcement.nlri), attributes);
+    note_routes(session, prefixes_of(announcement.nlri), attributes, transcript.has_said_busy);
   }
 }
 
 void Monitor::note_routes(const LiveSession& session, std::vector<Prefix> prefixes,
-                          const Transcript::SharedAttributes& attributes) {
+                          const Transcript::SharedAttributes& attributes, bool is_in_a_wave) {
   if (attributes) check_valley_free(session, *attributes);
   for (const Prefix& prefix : prefixes) {
     attributes ? note_announcement(session, prefix, attributes) : note_withdrawal(session, prefix);
   }
   Transcript& transcript = session.socket->out.transcript;
+  if (session.plan->relationship != Relationship::internal && !is_in_a_wave)
+    tally_.unordered += prefixes.size();
   transcript.under_way.push_back({transcript.parsed, std::move(prefixes), attributes});
 }
 
@@ -117,6 +120,7 @@ void Monitor::before_reading(Socket& socket, std::size_t count) {
     }
     hear_replies(socket, statement);
     hear_questions(socket, statement);
+    hear_marker(socket, statement);
     if (statement.reflects) {
       transcript.reflects = statement.reflects;
       review_meds();

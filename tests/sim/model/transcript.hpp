@@ -77,7 +77,8 @@ struct Transcript {
     std::vector<catalogs::Record> replies;
     std::vector<Question> questions;
     bool replies_to_questions = false;
-    bool only_forgets = false;  // catalogs that have long been unused, which may be at any time
+    std::optional<bool> is_busy;  // by its last marker
+    bool only_forgets = false;    // catalogs that have long been unused, which may be at any time
   };
   // A source of the route that a neighbor holds, and the times that `Told` had for it.
   struct Claim {
@@ -149,6 +150,11 @@ struct Transcript {
   std::map<Question, Instant> unanswered;   // by when the first ASK was read
   Instant spoke_at;                         // when the last ANSWER or WAIT was read
   Instant said_wait_at;
+  bool has_said_busy = false;  // in the last marker encoded
+  // When the reader last came to know of each, and last read anything of a wave.
+  Instant heard_busy_at = Instant::min();
+  Instant heard_done_at = Instant::min();
+  Instant delivered_at = Instant::min();
   catalogs::LossRate losses;
   std::set<Question> asked_about;  // by the other end, for a Liar to answer
 };

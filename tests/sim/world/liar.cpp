@@ -14,14 +14,25 @@ using catalogs::Kind;
 // in peace.
 constexpr Duration time_of_whims = Seconds{30};
 
-}  // namespace
-
-void Liar::falsify(Conduct conduct, Stream& stream, std::size_t position) {
+// So that the neighbor's monitor knows what has really arrived.
+void falsify_transcript(Conduct conduct, Stream& stream, std::size_t position) {
   for (Transcript::Statement& said : stream.transcript.under_way | std::views::reverse) {
-    if (said.end <= position || conduct == Conduct::lying) break;
+    if (said.end <= position) break;
+    if (said.is_busy && conduct != Conduct::mute) said.is_busy = conduct == Conduct::stalling;
+    if (conduct == Conduct::lying) continue;
     said.questions.clear();
     said.replies_to_questions &= conduct == Conduct::stalling;
   }
+}
+
+std::uint8_t stage_told_by(Conduct conduct) {
+  return conduct == Conduct::stalling ? 0 : catalogs::last_stage;
+}
+
+}  // namespace
+
+void Liar::falsify(Conduct conduct, Stream& stream, std::size_t position) {
+  falsify_transcript(conduct, stream, position);
   while (position < stream.transcript.parsed) {
     const Message message = frame_message(stream.from(position)).value().value();
     position += message.size();
@@ -31,7 +42,10 @@ void Liar::falsify(Conduct conduct, Stream& stream, std::size_t position) {
       const Kind kind = catalogs::read_record(fields).kind;
       if (kind == Kind::announce || kind == Kind::withdraw)
         whims_until_ = witness_.world.now() + time_of_whims;
-      if (kind == Kind::blame) {
+      if (kind == Kind::marker && conduct != Conduct::mute) {
+        std::ranges::copy(catalogs::marker_record(stage_told_by(conduct)), start);
+        ++tally_.lies;
+      } else if (kind == Kind::blame) {
         std::ranges::copy(conduct == Conduct::lying ? random_blame() : catalogs::blame_record(0),
                           start);
         ++tally_.lies;

@@ -11,8 +11,9 @@ namespace kestrel::sim {
 enum class Conduct : std::uint8_t {
   honest,
   mute,      // its ASK, ANSWER, WAIT and BLAME records never arrive
-  stalling,  // the same, but it says WAIT to every question
-  lying,     // it says yes to every question at once, blames at random, and asks for no reason
+  stalling,  // the same, but it says WAIT to every question, and is never done with a wave
+  lying,     // it says yes to every question at once, blames at random, asks for no reason, and is
+             // always done
 };
 
 // Sits between a dishonest router and its sockets.

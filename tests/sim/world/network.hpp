@@ -103,6 +103,16 @@ struct Socket {
     return std::min({cable->cut_at, cable->back->cut_at, peer->unpowered_since});
   }
   [[nodiscard]] bool is_gone() const { return state >= State::closed; }
+  [[nodiscard]] ConnectionHealth health(Instant now) const {
+    return {.silence = now - in().last_arrival,
+            .round_trip = 2 * cable->traits.delay,
+            .delivered = static_cast<std::uint32_t>(out.acknowledged),
+            .is_awaiting_ack =
+                out.acknowledged < std::min(out.written, out.known_read + cable->traits.buffer),
+            .has_unread = in().read < in().arrived,
+            .has_unsent = out.arrived < out.written,
+            .is_backed_up = is_backed_up()};
+  }
 };
 
 struct Machine {

@@ -57,10 +57,12 @@ void Node::start() {
   if (temper.kernel_time) kernel_ = std::make_unique<SlowKernel>(world_);
   set_up_router();
   monitor_ = std::make_unique<Monitor>(witness_, loaded_, *router_, kernel_.get(), tally_);
+  monitor_->set_has_lone_changes(!temper.sizes || temper.sizes->lone > 0);
   resume();
 }
 
 void Node::set_up_router() {
+  if (temper.sizes) router_->rib().exporter().order().set_sizes(*temper.sizes);
   router_->set_roas(roas_);
   if (kernel_) {
     kernel_table_ = &router_->use_kernel_table(host_.view(), fib_of(loaded_));
@@ -273,8 +275,8 @@ bool Node::serve(Socket& socket) {
     return false;
   }
   const Socket::State was = std::exchange(socket.state, open);
-  if (was == connected) router_->connected(socket.id, link_of(socket), now);
-  if (was == incoming) router_->accepted(socket.id, link_of(socket), now);
+  if (was == connected) router_->connected(socket.id, edited_.link_to(socket.cable->to), now);
+  if (was == incoming) router_->accepted(socket.id, edited_.link_to(socket.cable->to), now);
   const bool has_room = std::exchange(socket.is_writable, false) && !socket.is_gone();
   if (has_room) router_->writable(socket.id, now);
   const bool has_read = !socket.is_reset && read(socket);
@@ -307,14 +309,6 @@ bool Node::read(Socket& socket) {
     monitor_->after_reading(socket);
   }
   return true;
-}
-
-Link Node::link_of(const Socket& socket) const {
-  const Identity& remote = edited_.neighbors.at(socket.cable->to).who;
-  return {.local = {loaded_.self.address, loaded_.self.port()},
-          .remote = {remote.address, remote.port()},
-          .ipv4 = loaded_.self.address,
-          .ipv6 = loaded_.self.next_hop(Family::ipv6)};
 }
 
 Socket& Node::own_socket(ConnectionId id) {
@@ -351,20 +345,7 @@ std::size_t Node::write_to(Socket& socket, Bytes bytes) {
 
 void Node::close(ConnectionId id) { witness_.network.close(own_socket(id)); }
 
-ConnectionHealth Node::health(ConnectionId id) {
-  Socket& socket = own_socket(id);
-  const Stream& in = socket.in();
-  const bool has_unread = in.read < in.arrived;
-  const Stream& out = socket.out;
-  return {.silence = world_.now() - in.last_arrival,
-          .round_trip = 2 * socket.cable->traits.delay,
-          .delivered = static_cast<std::uint32_t>(out.acknowledged),
-          .is_awaiting_ack = out.acknowledged <
-                             std::min(out.written, out.known_read + socket.cable->traits.buffer),
-          .has_unread = has_unread,
-          .has_unsent = out.arrived < out.written,
-          .is_backed_up = socket.is_backed_up()};
-}
+ConnectionHealth Node::health(ConnectionId id) { return own_socket(id).health(world_.now()); }
 
 void Node::log(std::string_view line) { narrate(world_, "r{} {}", loaded_.self.index, line); }
 

@@ -12,6 +12,7 @@ struct Temper {
   bool splits_bytes = false;
   std::optional<Duration> kernel_time;  // for each route; without it, the router has no [fib]
   Conduct conduct = Conduct::honest;
+  std::optional<Order::Sizes> sizes;  // in place of the usual, so that small tables make waves
 };
 
 // Bugs that a test gives a router, unknown to its monitor, to see whether that notices them.
@@ -89,7 +90,6 @@ class Node : private Host {
   bool serve(Socket& socket);
   bool read(Socket& socket);
   Socket& own_socket(ConnectionId id);
-  [[nodiscard]] Link link_of(const Socket& socket) const;
 
   Witness& witness_;
   World& world_;

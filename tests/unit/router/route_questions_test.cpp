@@ -121,6 +121,7 @@ TEST_F(RouteQuestions, AFloodOfQuestionsIsPassedOnOnceAndFewAreKept) {
 }
 
 TEST_F(RouteQuestions, ALargeTableIsAskedAboutOnlyInPart) {
+  second.say(marker_record(catalogs::last_stage, 0, 2));  // it abstains, so no wave vouches for it
   for (std::uint32_t at = 1; at < 3000; ++at) {
     first.say(update_body(via(1, elsewhere), {numbered(at)}), MessageType::update);
     second.say(update_body(via(2, 1000 + at), {numbered(at)}), MessageType::update);

@@ -1,0 +1,1 @@
+kestrel_library(order kestrel_decision)

@@ -1,0 +1,274 @@
+#include "core/order/order.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace kestrel {
+namespace {
+
+using enum Stage;
+
+// Together, these two are all that one neighbor can cost.
+constexpr Duration most_patience = Seconds{1};
+constexpr Duration lull = Milliseconds{900};
+// So a neighbor that keeps starting waves is waited for a fifth of the time at most.
+constexpr int slowness_of_return = 4;
+constexpr Duration time_to_gather = Milliseconds{30};
+// More than a marker, a keepalive and a few questions.
+constexpr std::size_t bytes_of_progress = 256;
+// In a cycle of providers, "busy" and "done" could chase each other for ever.
+constexpr std::uint8_t most_hops = 64;
+
+}  // namespace
+
+void Order::Patience::spend(Duration time) { spent_ = std::min(spent_ + time, most_patience); }
+
+void Order::Patience::rest(Duration time) { spent_ -= std::min(spent_, time / slowness_of_return); }
+
+Duration Order::Patience::left() const { return most_patience - spent_; }
+
+bool Order::Tally::add(std::size_t rows, std::size_t limit, Instant now) {
+  constexpr Duration memory = Seconds{1};
+  if (rows > limit) return false;
+  const Duration cost =
+      memory * static_cast<Duration::rep>(rows) / static_cast<Duration::rep>(limit);
+  // What is over the limit counts too, or a steady part of a flood would pass.
+  empty_at_ = std::min(std::max(empty_at_, now) + cost, now + memory * 3 / 2);
+  return empty_at_ <= now + memory;
+}
+
+bool Order::Party::has_place() const {
+  using enum Relationship;
+  return relationship == internal || relationship == customer || relationship == peer ||
+         relationship == provider;
+}
+
+void Order::add(Slot slot, std::optional<Relationship> relationship) {
+  if (slot >= parties_.size()) parties_.resize(slot + 1);
+  Party& party = parties_[slot];
+  // A new session does not restore our patience.
+  party = {.relationship = relationship,
+           .is_up = true,
+           .has_had_table = party.has_had_table,
+           .patience = party.patience,
+           .changed_at = party.changed_at};
+  if (party.has_place()) party.lowest = closed_;
+  may_owe_markers_ |= is_waiting() || abstains_;
+}
+
+// It keeps its place, as the loss of its routes may start a wave.
+void Order::remove(Slot slot) {
+  Party& party = parties_.at(slot);
+  hear(slot, {.abstains = party.heard.abstains});
+  party.told = {};
+  party.lowest = done;
+  party.is_up = party.was_busy = false;
+}
+
+void Order::set_reachable(Slot slot, bool is_reachable) {
+  if (slot < parties_.size()) parties_[slot].is_reachable = is_reachable;
+}
+
+void Order::set_abstains(bool abstains) {
+  may_owe_markers_ |= std::exchange(abstains_, abstains) != abstains;
+}
+
+// The first of our stages that the neighbor's news could spoil.
+Stage Order::closed_by(const Party& party) const {
+  const Stage stage = party.heard.stage;
+  if (stage == done || abstains_ || !party.is_reachable) return done;
+  if (party.relationship == Relationship::customer) return below;
+  if (!party.is_colleague()) return above;
+  if (!has_losses_) return stage == below ? up : down;
+  constexpr std::array next{spares_below, up, spares_above, spares_above, down, done};
+  return next.at(std::to_underlying(stage));
+}
+
+void Order::hear(Slot slot, Marker marker) {
+  Party& party = parties_.at(slot);
+  if (marker.abstains || marker.hops >= most_hops || !party.has_place()) marker.stage = done;
+  if (is_busy(slot) != (marker.stage != done)) {
+    is_busy(slot) ? charge(slot) : party.patience.rest(now_ - party.changed_at);
+    party.changed_at = now_;
+  }
+  party.heard = marker;
+  if (marker.stage == done) return;
+  party.was_busy = may_owe_markers_ = true;
+  if (now_ >= end_of_wait(slot) || closed_by(party) == done) return;
+  has_losses_ |= marker.has_losses;
+  hops_ = std::max<std::uint8_t>(hops_, marker.hops + (party.is_colleague() ? 0 : 1));
+  close(closed_by(party), party.is_colleague() ? done : closed_by(party));
+}
+
+void Order::note_input(Slot slot, std::size_t bytes) {
+  if (bytes < bytes_of_progress || !brings_wave(slot)) return;
+  if (progress_[0].slot != slot) progress_[1] = progress_[0];
+  progress_[0] = {slot, now_};
+}
+
+void Order::note_change(Change change) {
+  if (change.rows == 0 || abstains_) return;
+  if (changes_.add(change.rows, sizes_.large, now_) && gathering_ == done) return;
+  const auto would_wait = [&](const Party& party) {
+    return party.is_up && party.has_place() && as_seen_by(party, change.first) != done;
+  };
+  if (std::ranges::none_of(parties_, would_wait)) return;
+  if (gathering_ == done) own_patience_.rest(now_ - std::exchange(gathered_at_, now_));
+  gathering_ = std::min(gathering_, change.first);
+  gathering_until_ = now_ + time_to_gather;
+  has_losses_ |= change.has_losses;
+  close(gathering_, gathering_);
+}
+
+bool Order::admits_lone_row() { return lone_changes_.add(1, sizes_.lone, now_); }
+
+void Order::begin_transfer(Slot slot, Transfer transfer) {
+  const bool is_first = !std::exchange(parties_.at(slot).has_had_table, true);
+  const bool is_large =
+      transfer.rows > sizes_.large || (is_first && transfer.prefixes > sizes_.large_first_table);
+  if (!is_large || abstains_ || !takes_part(slot)) return;
+  parties_[slot].lowest = below;
+  may_owe_markers_ = true;
+}
+
+void Order::close(Stage stage, Stage from_outside) {
+  if (stage >= closed_ && from_outside >= closed_from_outside_) return;
+  if (!is_waiting()) ++waves_;
+  closed_ = std::min(closed_, stage);
+  closed_from_outside_ = std::min(closed_from_outside_, from_outside);
+  may_owe_markers_ = true;
+  for (Party& party : parties_) {
+    if (party.is_up && party.has_place()) party.lowest = std::min(party.lowest, closed_for(party));
+  }
+}
+
+// Without losses no spare comes out, so colleagues need not wait for what each hears of the others.
+Stage Order::closed_for(const Party& party) const {
+  return party.is_colleague() && !has_losses_ ? closed_from_outside_ : closed_;
+}
+
+// While others deliver, the wave has not stopped for this neighbor, and waiting costs it nothing.
+// What it says or sends itself does not count, since it could go on with that for ever.
+Instant Order::charged_from(Slot slot) const {
+  const Instant others_progress = progress_.at(progress_[0].slot == slot ? 1 : 0).at;
+  return std::max({last_run_, parties_[slot].changed_at, others_progress + lull});
+}
+
+Instant Order::end_of_wait(Slot slot) const {
+  return charged_from(slot) + parties_[slot].patience.left();
+}
+
+void Order::charge(Slot slot) {
+  parties_[slot].patience.spend(std::max(now_ - charged_from(slot), Duration{}));
+}
+
+Instant Order::review_gathering() {
+  if (gathering_ == done) return never;
+  own_patience_.spend(now_ - std::exchange(gathered_at_, now_));
+  const Instant end = std::min(gathering_until_, now_ + own_patience_.left());
+  if (now_ < end && !abstains_) return end;
+  gathering_ = done;
+  return never;
+}
+
+Instant Order::run(bool is_decided) {
+  if (!may_owe_markers_) return never;
+  Instant due = review_gathering();
+  Stage closed = gathering_;
+  Stage from_outside = gathering_;
+  for (Slot next = 0; Party & party : parties_) {
+    const Slot slot = next++;
+    party.was_busy = is_busy(slot);
+    const Instant end = end_of_wait(slot);
+    if (party.was_busy) charge(slot);
+    const Stage stage = closed_by(party);
+    const bool is_awaited = stage != done && now_ < end;
+    if (std::exchange(party.is_awaited, is_awaited) && stage != done && !is_awaited) ++give_ups_;
+    if (!is_awaited) continue;
+    due = std::min(due, end);
+    closed = std::min(closed, stage);
+    if (!party.is_colleague()) from_outside = std::min(from_outside, stage);
+  }
+  last_run_ = now_;
+  close(closed, from_outside);
+  if (is_waiting()) waited_at_ = now_;
+  if (is_decided) std::tie(closed_, closed_from_outside_) = std::pair{closed, from_outside};
+  review_debts();
+  return due;
+}
+
+void Order::review_debts() {
+  is_in_wave_ = is_waiting() || std::ranges::any_of(parties_, [](const Party& party) {
+                  return party.told.stage != done || party.lowest != done;
+                });
+  may_owe_markers_ = is_in_wave_ || std::ranges::any_of(parties_, [this](const Party& party) {
+                       return party.was_busy || (party.is_up && party.has_place() &&
+                                                 party.told.abstains != abstains_);
+                     });
+  if (!is_in_wave_) std::tie(hops_, has_losses_) = std::pair{0, false};
+}
+
+// Stages that make no difference to the neighbor are not worth a marker.
+Stage Order::as_seen_by(const Party& party, Stage stage) const {
+  if (party.relationship == Relationship::customer) return stage == done ? done : down;
+  if (!party.is_colleague()) return stage <= up ? up : done;
+  if (stage > (has_losses_ ? spares_above : above)) return done;
+  return stage == up || (stage == spares_below && !has_losses_) ? above : stage;
+}
+
+Marker Order::marker_for(Stage stage) const {
+  if (stage == done) return {.abstains = abstains_};
+  return {.stage = stage, .hops = hops_, .has_losses = has_losses_};
+}
+
+std::optional<Marker> Order::before_round(Slot slot, bool is_behind) {
+  Party& party = parties_.at(slot);
+  if (!party.has_place()) return std::nullopt;
+  const Stage stage =
+      as_seen_by(party, std::min(closed_for(party), is_behind ? party.lowest : done));
+  const bool learns_of_losses =
+      party.is_colleague() && stage != done && has_losses_ && !party.told.has_losses;
+  if (stage >= party.told.stage && !learns_of_losses) return std::nullopt;
+  return party.told = marker_for(std::min(stage, party.told.stage));
+}
+
+std::optional<Marker> Order::after_round(Slot slot, bool is_behind) {
+  Party& party = parties_.at(slot);
+  if (!party.has_place() || is_behind || !may_finish_) return std::nullopt;
+  party.lowest = done;
+  const Stage stage = std::max(as_seen_by(party, closed_), party.told.stage);
+  if (stage == party.told.stage && (stage != done || party.told.abstains == abstains_))
+    return std::nullopt;
+  return party.told = marker_for(stage);
+}
+
+std::optional<Marker> Order::told_busy(Slot slot) const {
+  const Marker told = parties_.at(slot).told;
+  return told.stage == done ? std::nullopt : std::optional{told};
+}
+
+Order::Exchange Order::exchange_with(Slot slot) const {
+  const Party& party = parties_.at(slot);
+  Patience patience = party.patience;
+  is_busy(slot) ? patience.spend(std::max(now_ - charged_from(slot), Duration{}))
+                : patience.rest(now_ - party.changed_at);
+  return {party.heard, party.told, most_patience - patience.left()};
+}
+
+void Order::take_over(Slot slot, Exchange exchange) {
+  Party& party = parties_.at(slot);
+  party.changed_at = now_;
+  party.patience.spend(exchange.waited);
+  party.told = exchange.told;
+  party.has_had_table = true;
+  hear(slot, exchange.heard);
+  may_owe_markers_ = true;
+}
+
+void Order::forget_changes() {
+  changes_ = lone_changes_ = {};
+  gathering_ = closed_ = closed_from_outside_ = done;
+  for (Party& party : parties_) party.lowest = done;
+}
+
+}  // namespace kestrel

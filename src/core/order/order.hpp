@@ -1,0 +1,200 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "core/base/identity.hpp"
+#include "core/base/time.hpp"
+#include "core/table/ids.hpp"
+#include "core/wire/marker.hpp"
+
+namespace kestrel {
+
+// Which stages of a wave are open, and what each neighbor must be told of that. It knows no route.
+//
+// Routes go up to providers, across one peering and down to customers, and those edges have no
+// cycle. So after a large change a router waits until all who come before it are done, and then
+// announces once. README.md has the invariants.
+class Order {
+ public:
+  struct Sizes {
+    std::size_t large = 2048;  // so many changed rows within about a second start a wave
+    std::size_t lone = 64;     // so many may pass one
+    // A first table costs the whole mesh work for each prefix, and seldom comes alone.
+    std::size_t large_first_table = 256;
+  };
+  struct Transfer {
+    std::size_t rows = 0;
+    std::size_t prefixes = 0;
+
+    void add(std::size_t prefixes_of_a_row) {
+      ++rows;
+      prefixes += prefixes_of_a_row;
+    }
+  };
+  // Some changed rows that no wave has brought.
+  struct Change {
+    std::size_t rows = 0;
+    Stage first = Stage::done;  // that may have news of them
+    bool has_losses = false;
+  };
+
+  void set_sizes(Sizes sizes) { sizes_ = sizes; }
+  void set_time(Instant now) { now_ = now; }
+
+  // For each session. The relationship is left out if it has no markers.
+  void add(Slot slot, std::optional<Relationship> relationship);
+  void remove(Slot slot);
+  // Nobody waits for a neighbor whose link is suspect.
+  void set_reachable(Slot slot, bool is_reachable);
+  // A router that abstains waits for nobody, and is never busy.
+  void set_abstains(bool abstains);
+
+  void hear(Slot slot, Marker marker);
+  // The neighbor has sent something.
+  void note_input(Slot slot, std::size_t bytes);
+  void note_change(Change change);
+  // Whether one more may pass as a lone change.
+  [[nodiscard]] bool admits_lone_row();
+  // The neighbor is to be sent the whole table.
+  void begin_transfer(Slot slot, Transfer transfer);
+  // Call in each turn. No stage opens unless all input `is_decided`. Says when to call again.
+  Instant run(bool is_decided);
+
+  // The first stage whose routes must wait.
+  [[nodiscard]] Stage closed() const { return closed_; }
+  [[nodiscard]] bool is_waiting() const { return closed_ != Stage::done; }
+  [[nodiscard]] Instant last_waited() const { return waited_at_; }
+  // It is waiting, or has yet to tell somebody that it is done.
+  [[nodiscard]] bool is_in_wave() const { return is_in_wave_; }
+  // When it is done, it has withdrawn all that it knows to be dead.
+  [[nodiscard]] bool takes_part(Slot slot) const {
+    return slot < parties_.size() && parties_[slot].has_place() && !parties_[slot].heard.abstains;
+  }
+  // It is busy, and we have ceased to wait for it.
+  [[nodiscard]] bool has_given_up_on(Slot slot) const {
+    return is_busy(slot) && now_ >= end_of_wait(slot);
+  }
+  // Its routes of this turn belong to a wave.
+  [[nodiscard]] bool brings_wave(Slot slot) const {
+    return slot < parties_.size() && parties_[slot].was_busy;
+  }
+  // Those that it sends now do.
+  [[nodiscard]] bool is_busy(Slot slot) const {
+    return slot < parties_.size() && parties_[slot].heard.stage != Stage::done;
+  }
+
+  // While this is false, no marker is due to anybody.
+  [[nodiscard]] bool may_owe_markers() const { return may_owe_markers_; }
+  // Whether the table and the holds have no more news in store. Only then is any stage finished.
+  void set_may_finish(bool may_finish) { may_finish_ = may_finish; }
+  // What must go ahead of a round, and what must follow it. `is_behind` says that routes which are
+  // free to go have yet to be written for that neighbor.
+  std::optional<Marker> before_round(Slot slot, bool is_behind);
+  std::optional<Marker> after_round(Slot slot, bool is_behind);
+  // The last that it was sent, unless that was "done".
+  [[nodiscard]] std::optional<Marker> told_busy(Slot slot) const;
+
+  // For a handover. The new router goes on where this one is.
+  struct Exchange {
+    Marker heard;
+    Marker told;
+    Duration waited{};  // as far as that still counts against the neighbor
+
+    void carry(auto& archive) {
+      archive("heard", heard);
+      archive("told", told);
+      archive("waited", waited);
+    }
+  };
+  [[nodiscard]] Exchange exchange_with(Slot slot) const;
+  void take_over(Slot slot, Exchange exchange);
+  // Call once the table is loaded, which is no news to anybody.
+  void forget_changes();
+
+  [[nodiscard]] std::uint64_t waves() const { return waves_; }
+  // How often a wait has ended without "done".
+  [[nodiscard]] std::uint64_t give_ups() const { return give_ups_; }
+
+ private:
+  // How long we will yet wait for somebody. It runs down while we do, and slowly returns.
+  class Patience {
+   public:
+    void spend(Duration time);
+    void rest(Duration time);
+    [[nodiscard]] Duration left() const;
+
+   private:
+    Duration spent_{};
+  };
+  // Counts rows, and forgets `limit` of them in a second.
+  class Tally {
+   public:
+    // Returns whether the count is then within the limit.
+    bool add(std::size_t rows, std::size_t limit, Instant now);
+
+   private:
+    Instant empty_at_;
+  };
+  struct Party {
+    std::optional<Relationship> relationship;  // nothing without markers
+    Marker heard;
+    Marker told;
+    Stage lowest = Stage::done;  // that has been closed since it was last up to date
+    bool was_busy = false;       // in this turn
+    bool is_up = false;
+    bool has_had_table = false;  // in any session
+    bool is_reachable = true;
+    bool is_awaited = false;
+    Patience patience;
+    Instant changed_at;  // when it last became busy or done
+
+    [[nodiscard]] bool has_place() const;
+    [[nodiscard]] bool is_colleague() const { return relationship == Relationship::internal; }
+  };
+  struct Progress {
+    Slot slot = local_slot;
+    Instant at = Instant::min();
+  };
+
+  [[nodiscard]] Stage closed_by(const Party& party) const;
+  [[nodiscard]] Stage closed_for(const Party& party) const;
+  [[nodiscard]] Instant charged_from(Slot slot) const;
+  [[nodiscard]] Instant end_of_wait(Slot slot) const;
+  void charge(Slot slot);
+  Instant review_gathering();
+  void review_debts();
+  void close(Stage stage, Stage from_outside);
+  [[nodiscard]] Stage as_seen_by(const Party& party, Stage stage) const;
+  [[nodiscard]] Marker marker_for(Stage stage) const;
+
+  Sizes sizes_;
+  std::vector<Party> parties_;  // by slot
+  Stage closed_ = Stage::done;
+  Stage closed_from_outside_ = Stage::done;  // by others than colleagues
+  std::uint8_t hops_ = 0;
+  bool has_losses_ = false;
+  bool abstains_ = false;
+  bool may_finish_ = true;
+  bool is_in_wave_ = false;
+  Instant waited_at_ = Instant::min();
+  bool may_owe_markers_ = false;
+  // The latest input of a wave, and the latest from another neighbor.
+  std::array<Progress, 2> progress_;
+
+  Tally changes_;
+  Tally lone_changes_;
+  // A wave that begins here waits for the rest of its cause.
+  Stage gathering_ = Stage::done;
+  Instant gathering_until_;
+  Instant gathered_at_;
+  Patience own_patience_;
+
+  std::uint64_t waves_ = 0;
+  std::uint64_t give_ups_ = 0;
+  Instant last_run_;
+  Instant now_;
+};
+
+}  // namespace kestrel

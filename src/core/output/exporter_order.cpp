@@ -1,0 +1,56 @@
+// How the exporter keeps the order of a wave (core/order).
+
+#include "core/output/exporter.hpp"
+
+namespace kestrel {
+
+// A wave comes in events of any size, and only its sender knows what is no part of it.
+void Exporter::end_input(Slot source, std::size_t bytes) {
+  order().note_input(source, bytes);
+  order().is_busy(source) ? forget_event() : end_event();
+}
+
+void Exporter::take_marker(Slot source, Marker marker) {
+  order().is_busy(source) && !marker.ends_lone ? forget_event() : end_event();
+  order().hear(source, marker);
+}
+
+void Exporter::review(std::span<Decision> decisions) {
+  gates_.review(decisions);
+  holds_.review(decisions);
+}
+
+void Exporter::follow_in_wave(const Decision& decision) {
+  const auto [row, before, after] = decision;
+  if (before == OfferId::none || before == after || gates_.lone().has(row)) return;
+  waits_.limit_if_failover(row, before);
+  // An answer must not pass the news that a gate holds back.
+  if (!is_named(before) || barred_paths_.has(number_of(before))) return;
+  barred_paths_.add(number_of(before));
+  holds_.questions().bar(before, Questions::Bar::held, 1);
+}
+
+void Exporter::keep_order(const Circumstances& circumstances) {
+  is_table_complete_ = circumstances.is_complete;
+  order().set_abstains(std::ranges::any_of(banks_, [](const auto& outbox) {
+    return (outbox->recipients().reflector_clients() | outbox->aside()) != 0;
+  }));
+  if (order().is_waiting() && std::exchange(waves_seen_, order().waves()) != order().waves())
+    holds_.yield_to_wave();
+  due_ = std::min(due_, order().run(circumstances.is_decided));
+  gates_.release([this](RowId row) { waits_.wake(row); });
+  if (order().is_waiting() || barred_paths_.empty()) return;
+  std::exchange(barred_paths_, {}).for_each([this](OfferNumber path) {
+    holds_.questions().bar(offer_id(path, {}), Questions::Bar::held, -1);
+  });
+  due_ = waits_.now();
+}
+
+// Otherwise a route could leave after "done". Lone changes are no part of the wave.
+bool Exporter::may_say_done() const {
+  return is_table_complete_ && !installer_.has_changes() && !waits_.defers_all() &&
+         !waits_.is_behind() && holds_.active().is_within(gates_.lone()) &&
+         waits_.has_kernel_taken_all_but(gates_.lone());
+}
+
+}  // namespace kestrel

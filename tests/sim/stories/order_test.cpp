@@ -1,0 +1,270 @@
+// A large change crosses the mesh in one wave, and nobody can hold that up: see docs/order.md.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <ranges>
+
+#include "catalogs/writer.hpp"
+#include "sim/exchange.hpp"
+
+namespace kestrel::sim::order_test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::Gt;
+using testing::HasSubstr;
+using testing::Le;
+using testing::ThrowsMessage;
+
+constexpr Order::Sizes all_is_large{.large = 0, .lone = 0};
+
+std::string prefix_of(unsigned member, unsigned number = 0) {
+  return fmt::format("11.{}.{}.0/24", member, number);
+}
+
+// Members of two routers, each of which buys transit from up to three of those just before it.
+struct Ladder {
+  static constexpr RouterIndex members = 14;
+  static constexpr RouterIndex last = 2 * members - 1;
+
+  Ladder(std::uint64_t seed, Order::Sizes sizes)
+      : net{Seed{seed}, {.cable = {.delay = 2ms}, .temper = {.sizes = sizes}}} {
+    Dice dice{Seed{seed}};
+    for (RouterIndex member = 0; member < members; ++member) {
+      const auto [one, other] = net.add_members(Asn{100 + member}, Asn{100 + member});
+      net.join(one, other);
+      for (const RouterIndex router : {one, other}) net.originate(router, prefix_of(member));
+      for (RouterIndex back = 1; back <= std::min(member, 3U); ++back) {
+        if (back > 1 && dice.one_in(3)) continue;
+        links.emplace_back(2 * (member - back) + dice.below(2), dice.one_in(2) ? one : other);
+        net.connect(links.back().first, links.back().second,
+                    back > 1 && dice.one_in(3) ? Relationship::peer : Relationship::customer);
+      }
+    }
+  }
+
+  // The last member has only one link left, and loses that too. Both ends know at once.
+  Duration lose_the_last_member() {
+    const auto is_its = [](const auto& link) { return link.second / 2 == last / 2; };
+    const auto final_link = *std::ranges::find_if(links, is_its);
+    for (const auto& link : links) {
+      if (is_its(link) && link != final_link) net.cut_link(link.first, link.second);
+    }
+    net.settle();
+    before = net.total();
+    const Instant start = net.world().now();
+    net.reset_link(final_link.first, final_link.second);
+    net.cut_link(final_link.first, final_link.second);
+    if (meanwhile) meanwhile();
+    const auto is_gone = [&](RouterIndex router) {
+      return !net.route(router, prefix_of(members - 1));
+    };
+    while (!std::ranges::all_of(std::views::iota(0U, last - 1), is_gone)) net.advance(10ms);
+    const Duration took = net.world().now() - start;
+    net.advance(5s);
+    return took;
+  }
+
+  SimulatedExchange net;
+  std::vector<std::pair<RouterIndex, RouterIndex>> links;
+  std::function<void()> meanwhile;
+  Tally before;
+};
+
+class EachSeed : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Order, EachSeed, testing::Range<std::uint64_t>(1, 9));
+
+TEST_P(EachSeed, ALossCrossesEachSessionOnceAndNoRouteLeavesAfterDone) {
+  Ladder mesh{GetParam(), all_is_large};
+  mesh.net.settle();
+  mesh.lose_the_last_member();
+
+  const Tally after = mesh.net.total();
+  EXPECT_GT(after.waves, mesh.before.waves + Ladder::members);
+  EXPECT_LE(after.waves - mesh.before.waves, 2 * (mesh.links.size() + Ladder::members));
+  EXPECT_EQ(after.unordered, mesh.before.unordered);
+  EXPECT_EQ(after.questions, mesh.before.questions);
+}
+
+TEST_P(EachSeed, ANeighborThatIsNeverDoneCostsAtMostTwoSeconds) {
+  Ladder honest{GetParam(), all_is_large};
+  Ladder mesh{GetParam(), all_is_large};
+  for (Ladder* one : {&honest, &mesh}) one->net.settle();
+  mesh.meanwhile = [&] { mesh.net.node(2 * GetParam() + 4).temper.conduct = Conduct::stalling; };
+
+  const Duration delay = mesh.lose_the_last_member() - honest.lose_the_last_member();
+  EXPECT_GT(delay, 500ms);
+  EXPECT_LE(delay, 2s);
+}
+
+TEST_P(EachSeed, AnUpgradeInTheMiddleOfAWaveLeavesNobodyWaiting) {
+  Ladder mesh{GetParam(), all_is_large};
+  mesh.net.settle();
+  unsigned upgrades = 0;
+  mesh.meanwhile = [&] {
+    for (RouterIndex router = 0; router < mesh.net.size(); ++router) {
+      mesh.net.world().after(20ms + router * 5ms,
+                             [&, router] { upgrades += mesh.net.node(router).upgrade() ? 1 : 0; });
+    }
+  };
+
+  EXPECT_LT(mesh.lose_the_last_member(), 900ms);
+  EXPECT_GT(upgrades, Ladder::members);
+  mesh.net.settle();
+}
+
+TEST_P(EachSeed, AWaveInACycleOfProvidersEnds) {
+  Ladder mesh{GetParam(), all_is_large};
+  mesh.net.sell_transit(20, 2);
+  mesh.net.settle();
+  EXPECT_LT(mesh.lose_the_last_member(), 2500ms);
+
+  mesh.net.advance(5s);
+  const std::uint64_t waves = mesh.net.total().waves;
+  mesh.net.settle();
+  EXPECT_EQ(mesh.net.total().waves, waves);
+}
+
+TEST(Order, SmallChangesMakeNoWave) {
+  Ladder mesh{1, Order::Sizes{}};
+  mesh.net.settle();
+  mesh.lose_the_last_member();
+  EXPECT_EQ(mesh.net.total().waves, 0);
+}
+
+TEST(Order, StandardBgpHasNoMarkers) {
+  Ladder mesh{1, all_is_large};
+  for (RouterIndex router = 0; router < mesh.net.size(); ++router) {
+    for (auto& [index, plan] : mesh.net.node(router).edit().neighbors) plan.route_groups = false;
+  }
+  mesh.net.settle();
+  mesh.lose_the_last_member();
+  EXPECT_EQ(mesh.net.total().waves, 0);
+}
+
+// A carrier with three customers and a provider, behind which is a reader.
+struct Carrier : testing::Test {
+  Carrier() {
+    for (const RouterIndex customer : {shop, left, right}) net.sell_transit(carrier, customer);
+    net.sell_transit(top, carrier);
+    net.sell_transit(top, reader);
+    for (const RouterIndex router : {shop, left, right}) net.originate(router, prefix_of(router));
+    net.settle();
+  }
+
+  // Each has more communities than a label holds, and so a row of its own.
+  void announce_many(RouterIndex router, unsigned round = 0) {
+    for (unsigned number = 1; number <= 40; ++number) {
+      Communities communities{community(round, number)};
+      for (unsigned more = 0; more < 32; ++more)
+        communities.push_back(community(1000 + number, more));
+      net.node(router).announce(Prefix::parse(prefix_of(router, number)).value(), communities, {});
+    }
+  }
+  Duration time_for_many(RouterIndex router) {
+    announce_many(router);
+    return time_until([&] { return net.route(reader, prefix_of(router, 1)).has_value(); });
+  }
+  Duration time_until(const std::function<bool()>& holds) {
+    const Instant start = net.world().now();
+    while (!holds() && net.world().now() < start + 60s) net.advance(1ms);
+    return net.world().now() - start;
+  }
+  // The customer says that it is busy, and never that it is done.
+  void stall(RouterIndex customer) {
+    net.node(customer).temper.conduct = Conduct::stalling;
+    net.node(customer).temper.sizes = all_is_large;
+    net.kill(customer);
+    net.advance(5s);
+    net.restart(customer);
+    time_until([&] { return net.is_established(carrier, customer); });
+    net.advance(20ms);
+  }
+
+  SimulatedExchange net{Seed{3}, {.temper = {.sizes = Order::Sizes{.large = 8, .lone = 16}}}};
+  RouterIndex carrier = net.add_router(Asn{100});
+  RouterIndex shop = net.add_router(Asn{200});
+  RouterIndex left = net.add_router(Asn{300});
+  RouterIndex right = net.add_router(Asn{400});
+  RouterIndex top = net.add_router(Asn{500});
+  RouterIndex reader = net.add_router(Asn{600});
+};
+
+TEST_F(Carrier, AnUnrelatedChangePassesClosedGates) {
+  stall(left);
+  announce_many(right);
+  net.advance(20ms);
+  net.withdraw(shop, prefix_of(shop));
+
+  EXPECT_LT(time_until([&] { return !net.route(reader, prefix_of(shop)); }), 5ms);
+  EXPECT_FALSE(net.route(reader, prefix_of(right, 1)));
+  EXPECT_LE(time_until([&] { return net.route(reader, prefix_of(right, 1)).has_value(); }), 2s);
+}
+
+TEST_F(Carrier, ABusyNeighborThatIsPausedCostsAtMostTwoSeconds) {
+  stall(left);
+  net.pause(left, 4s);
+  EXPECT_THAT(time_for_many(right), AllOf(Gt(900ms), Le(2s)));
+}
+
+TEST_F(Carrier, ABusyNeighborThatIsCutOffCostsAtMostTwoSeconds) {
+  stall(left);
+  net.cut_link(left, carrier);
+  EXPECT_THAT(time_for_many(right), AllOf(Gt(100ms), Le(2s)));
+}
+
+TEST_F(Carrier, ANeighborGainsNoTimeBySendingRoutesForEver) {
+  stall(left);
+  for (unsigned round = 1; round < 200; ++round)
+    net.world().after(round * 100ms, [this, round] { announce_many(left, round); });
+  for (unsigned round = 0; round < 5; ++round) {
+    announce_many(right, round);
+    const auto has_arrived = [&] {
+      const std::optional<Route> route = net.route(reader, prefix_of(right, 2));
+      return route && route->attributes.has(community(round, 2));
+    };
+    EXPECT_LE(time_until(has_arrived), 2s);
+    net.advance(700ms);
+  }
+}
+
+// Each of the two passes for progress while we wait for the other.
+TEST_F(Carrier, ADeadlinePassesGatesThatTwoNeighborsKeepClosed) {
+  announce_many(shop);
+  net.settle();
+  for (const RouterIndex router : {left, right}) {
+    stall(router);
+    for (unsigned round = 1; round < 200; ++round)
+      net.world().after(round * 100ms, [=, this] { announce_many(router, round); });
+  }
+  net.advance(1s);
+  net.kill(shop);
+
+  const Duration took = time_until([&] { return !net.route(top, prefix_of(shop, 1)); });
+  EXPECT_GT(took, 2s);
+  EXPECT_LE(took, 5s);
+}
+
+TEST(Order, TheMonitorFindsARouterThatIsDoneTooSoon) {
+  Ladder mesh{1, all_is_large};
+  mesh.net.settle();
+  const auto add_done = [](RouterIndex, std::vector<std::uint8_t>& bytes) {
+    const catalogs::Body done = catalogs::marker_record(catalogs::last_stage);
+    const auto message = frame_message(bytes).value_or(std::nullopt);
+    if (!message || message->size() != bytes.size() || message->type != MessageType::catalogs ||
+        message->body[0] != done[0])
+      return;
+    bytes.insert(bytes.end(), done.begin(), done.end());
+    bytes[marker_size + 1] += done.size();
+  };
+  for (RouterIndex router = 0; router < mesh.net.size(); ++router)
+    mesh.net.node(router).planted.in_writing = add_done;
+
+  EXPECT_THAT([&] { mesh.lose_the_last_member(); },
+              ThrowsMessage<BrokenPromise>(HasSubstr("that it is done")));
+}
+
+}  // namespace
+}  // namespace kestrel::sim::order_test
