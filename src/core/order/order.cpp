@@ -8,24 +8,28 @@ namespace {
 
 using enum Stage;
 
-// Together, these two are all that one neighbor can cost.
-constexpr Duration most_patience = Seconds{1};
-constexpr Duration lull = Milliseconds{900};
 // So a neighbor that keeps starting waves is waited for a fifth of the time at most.
-constexpr int slowness_of_return = 4;
+constexpr Duration time_to_return = Seconds{4};
+// This and our patience are all that one neighbor can cost.
+constexpr Duration lull = Milliseconds{900};
+constexpr Duration between_reports = Milliseconds{500};
+constexpr Duration gap_in_a_spell = Seconds{1};
 constexpr Duration time_to_gather = Milliseconds{30};
 // More than a marker, a keepalive and a few questions.
 constexpr std::size_t bytes_of_progress = 256;
 // In a cycle of providers, "busy" and "done" could chase each other for ever.
-constexpr std::uint8_t most_hops = 64;
+constexpr std::uint8_t most_hops = 250;
+// A wave over such links costs less time than any timer of ours.
+constexpr Duration near_round_trip = Milliseconds{1};
 
 }  // namespace
 
-void Order::Patience::spend(Duration time) { spent_ = std::min(spent_ + time, most_patience); }
+void Order::Patience::spend(Duration time) { spent_ = std::min(spent_ + time, most_); }
 
-void Order::Patience::rest(Duration time) { spent_ -= std::min(spent_, time / slowness_of_return); }
-
-Duration Order::Patience::left() const { return most_patience - spent_; }
+void Order::Patience::rest(Duration time) {
+  const double share = std::min(1.0, std::chrono::duration<double>{time} / time_to_return);
+  spent_ -= std::min(spent_, std::chrono::duration_cast<Duration>(most_ * share));
+}
 
 bool Order::Tally::add(std::size_t rows, std::size_t limit, Instant now) {
   constexpr Duration memory = Seconds{1};
@@ -51,6 +55,7 @@ void Order::add(Slot slot, std::optional<Relationship> relationship) {
            .is_up = true,
            .has_had_table = party.has_had_table,
            .patience = party.patience,
+           .trust = party.trust,
            .changed_at = party.changed_at};
   if (party.has_place()) party.lowest = closed_;
   may_owe_markers_ |= is_waiting() || abstains_;
@@ -88,20 +93,58 @@ void Order::hear(Slot slot, Marker marker) {
   Party& party = parties_.at(slot);
   if (marker.abstains || marker.hops >= most_hops || !party.has_place()) marker.stage = done;
   if (is_busy(slot) != (marker.stage != done)) {
-    is_busy(slot) ? charge(slot) : party.patience.rest(now_ - party.changed_at);
+    if (is_busy(slot)) {
+      charge(slot);
+    } else {
+      for (Patience* one : {&party.patience, &party.trust}) one->rest(now_ - party.changed_at);
+    }
     party.changed_at = now_;
   }
+  if (marker.stage > party.heard.stage || marker.is_report) report_progress(slot);
   party.heard = marker;
   if (marker.stage == done) return;
+  if (marker.is_report) take_report(party);
   party.was_busy = may_owe_markers_ = true;
   if (now_ >= end_of_wait(slot) || closed_by(party) == done) return;
   has_losses_ |= marker.has_losses;
-  hops_ = std::max<std::uint8_t>(hops_, marker.hops + (party.is_colleague() ? 0 : 1));
+  count_hops(party);
   close(closed_by(party), party.is_colleague() ? done : closed_by(party));
+}
+
+// Each way has its own count, or news that comes back down would add to that of the way up.
+void Order::count_hops(const Party& party) {
+  if (party.relationship == Relationship::peer) return;
+  std::uint8_t& hops = party.heard.stage <= up ? hops_up_ : hops_down_;
+  hops = std::max<std::uint8_t>(hops, party.heard.hops + (party.is_colleague() ? 0 : 1));
+}
+
+// So a router need only judge its own neighbors, however long the chain behind them.
+void Order::take_report(Party& party) {
+  const Instant since = std::max(party.changed_at, party.reported_at);
+  party.trust.spend(std::min(now_ - since, lull + most_patience));
+  if (party.trust.left() == Duration{}) return;
+  party.reported_at = now_;
+  party.patience.restore();
+}
+
+// A report that comes too soon is dropped, so that none circles where routers wait for each other.
+void Order::report_progress(Slot from) {
+  if (!parties_[from].is_awaited || now_ < reported_at_ + between_reports) return;
+  reported_at_ = now_;
+  for (Party& party : parties_) party.is_owed_a_report = party.told.stage != done;
+}
+
+// Returns whether large changes have now kept coming for long enough.
+bool Order::prolong_spell() {
+  if (now_ > spell_ends_) spell_began_ = now_;
+  spell_ends_ = now_ + gap_in_a_spell;
+  return worst_round_trip_ < near_round_trip ||
+         now_ - spell_began_ >= sizes_.round_trips * worst_round_trip_;
 }
 
 void Order::note_input(Slot slot, std::size_t bytes) {
   if (bytes < bytes_of_progress || !brings_wave(slot)) return;
+  report_progress(slot);
   if (progress_[0].slot != slot) progress_[1] = progress_[0];
   progress_[0] = {slot, now_};
 }
@@ -109,6 +152,7 @@ void Order::note_input(Slot slot, std::size_t bytes) {
 void Order::note_change(Change change) {
   if (change.rows == 0 || abstains_) return;
   if (changes_.add(change.rows, sizes_.large, now_) && gathering_ == done) return;
+  if (!prolong_spell() && !is_in_wave_) return;
   const auto would_wait = [&](const Party& party) {
     return party.is_up && party.has_place() && as_seen_by(party, change.first) != done;
   };
@@ -127,6 +171,7 @@ void Order::begin_transfer(Slot slot, Transfer transfer) {
   const bool is_large =
       transfer.rows > sizes_.large || (is_first && transfer.prefixes > sizes_.large_first_table);
   if (!is_large || abstains_ || !takes_part(slot)) return;
+  if (!prolong_spell() && !is_in_wave_) return;
   parties_[slot].lowest = below;
   may_owe_markers_ = true;
 }
@@ -151,7 +196,9 @@ Stage Order::closed_for(const Party& party) const {
 // What it says or sends itself does not count, since it could go on with that for ever.
 Instant Order::charged_from(Slot slot) const {
   const Instant others_progress = progress_.at(progress_[0].slot == slot ? 1 : 0).at;
-  return std::max({last_run_, parties_[slot].changed_at, others_progress + lull});
+  const Party& party = parties_[slot];
+  return std::max(
+      {last_run_, party.changed_at, std::max(others_progress, party.reported_at) + lull});
 }
 
 Instant Order::end_of_wait(Slot slot) const {
@@ -205,7 +252,7 @@ void Order::review_debts() {
                        return party.was_busy || (party.is_up && party.has_place() &&
                                                  party.told.abstains != abstains_);
                      });
-  if (!is_in_wave_) std::tie(hops_, has_losses_) = std::pair{0, false};
+  if (!is_in_wave_) std::tie(hops_up_, hops_down_, has_losses_) = std::tuple{0, 0, false};
 }
 
 // Stages that make no difference to the neighbor are not worth a marker.
@@ -218,7 +265,7 @@ Stage Order::as_seen_by(const Party& party, Stage stage) const {
 
 Marker Order::marker_for(Stage stage) const {
   if (stage == done) return {.abstains = abstains_};
-  return {.stage = stage, .hops = hops_, .has_losses = has_losses_};
+  return {.stage = stage, .hops = stage <= up ? hops_up_ : hops_down_, .has_losses = has_losses_};
 }
 
 std::optional<Marker> Order::before_round(Slot slot, bool is_behind) {
@@ -228,8 +275,12 @@ std::optional<Marker> Order::before_round(Slot slot, bool is_behind) {
       as_seen_by(party, std::min(closed_for(party), is_behind ? party.lowest : done));
   const bool learns_of_losses =
       party.is_colleague() && stage != done && has_losses_ && !party.told.has_losses;
-  if (stage >= party.told.stage && !learns_of_losses) return std::nullopt;
-  return party.told = marker_for(std::min(stage, party.told.stage));
+  const bool is_report =
+      std::exchange(party.is_owed_a_report, false) && as_seen_by(party, closed_) != done;
+  if (stage >= party.told.stage && !learns_of_losses && !is_report) return std::nullopt;
+  Marker marker = party.told = marker_for(std::min(stage, party.told.stage));
+  marker.is_report = is_report;
+  return marker;
 }
 
 std::optional<Marker> Order::after_round(Slot slot, bool is_behind) {
@@ -267,6 +318,7 @@ void Order::take_over(Slot slot, Exchange exchange) {
 
 void Order::forget_changes() {
   changes_ = lone_changes_ = {};
+  spell_ends_ = Instant::min();
   gathering_ = closed_ = closed_from_outside_ = done;
   for (Party& party : parties_) party.lowest = done;
 }

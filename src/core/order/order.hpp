@@ -19,10 +19,13 @@ namespace kestrel {
 class Order {
  public:
   struct Sizes {
-    std::size_t large = 2048;  // so many changed rows within about a second start a wave
-    std::size_t lone = 64;     // so many may pass one
+    std::size_t large = 2048;  // a change of so many rows within about a second is large
+    std::size_t lone = 64;     // so many may pass a wave
     // A first table costs the whole mesh work for each prefix, and seldom comes alone.
     std::size_t large_first_table = 256;
+    // A wave may take so many, so large changes start one only once they have kept coming for as
+    // long. A repair that is over by then has gone faster without (journal/ordered-repair.md).
+    unsigned round_trips = 100;
   };
   struct Transfer {
     std::size_t rows = 0;
@@ -42,6 +45,7 @@ class Order {
 
   void set_sizes(Sizes sizes) { sizes_ = sizes; }
   void set_time(Instant now) { now_ = now; }
+  void note_round_trip(Duration worst) { worst_round_trip_ = worst; }
 
   // For each session. The relationship is left out if it has no markers.
   void add(Slot slot, std::optional<Relationship> relationship);
@@ -118,14 +122,21 @@ class Order {
   [[nodiscard]] std::uint64_t give_ups() const { return give_ups_; }
 
  private:
+  static constexpr Duration most_patience = Seconds{1};
+  // The longest wave that stays in order, and all that forged reports can gain.
+  static constexpr Duration most_trust = Seconds{40};
+
   // How long we will yet wait for somebody. It runs down while we do, and slowly returns.
   class Patience {
    public:
+    explicit Patience(Duration most) : most_{most} {}
     void spend(Duration time);
     void rest(Duration time);
-    [[nodiscard]] Duration left() const;
+    void restore() { spent_ = {}; }
+    [[nodiscard]] Duration left() const { return most_ - spent_; }
 
    private:
+    Duration most_;
     Duration spent_{};
   };
   // Counts rows, and forgets `limit` of them in a second.
@@ -147,8 +158,11 @@ class Order {
     bool has_had_table = false;  // in any session
     bool is_reachable = true;
     bool is_awaited = false;
-    Patience patience;
-    Instant changed_at;  // when it last became busy or done
+    bool is_owed_a_report = false;
+    Patience patience{most_patience};
+    Patience trust{most_trust};            // in its reports
+    Instant changed_at;                    // when it last became busy or done
+    Instant reported_at = Instant::min();  // as far as we believe it
 
     [[nodiscard]] bool has_place() const;
     [[nodiscard]] bool is_colleague() const { return relationship == Relationship::internal; }
@@ -163,6 +177,10 @@ class Order {
   [[nodiscard]] Instant charged_from(Slot slot) const;
   [[nodiscard]] Instant end_of_wait(Slot slot) const;
   void charge(Slot slot);
+  void count_hops(const Party& party);
+  void take_report(Party& party);
+  void report_progress(Slot from);
+  [[nodiscard]] bool prolong_spell();
   Instant review_gathering();
   void review_debts();
   void close(Stage stage, Stage from_outside);
@@ -170,10 +188,12 @@ class Order {
   [[nodiscard]] Marker marker_for(Stage stage) const;
 
   Sizes sizes_;
+  Duration worst_round_trip_{};
   std::vector<Party> parties_;  // by slot
   Stage closed_ = Stage::done;
   Stage closed_from_outside_ = Stage::done;  // by others than colleagues
-  std::uint8_t hops_ = 0;
+  std::uint8_t hops_up_ = 0;
+  std::uint8_t hops_down_ = 0;
   bool has_losses_ = false;
   bool abstains_ = false;
   bool may_finish_ = true;
@@ -183,13 +203,18 @@ class Order {
   // The latest input of a wave, and the latest from another neighbor.
   std::array<Progress, 2> progress_;
 
+  Instant reported_at_ = Instant::min();
+
   Tally changes_;
+  // A time in which large changes keep coming.
+  Instant spell_began_;
+  Instant spell_ends_ = Instant::min();
   Tally lone_changes_;
   // A wave that begins here waits for the rest of its cause.
   Stage gathering_ = Stage::done;
   Instant gathering_until_;
   Instant gathered_at_;
-  Patience own_patience_;
+  Patience own_patience_{most_patience};
 
   std::uint64_t waves_ = 0;
   std::uint64_t give_ups_ = 0;

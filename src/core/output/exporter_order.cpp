@@ -20,16 +20,6 @@ void Exporter::review(std::span<Decision> decisions) {
   holds_.review(decisions);
 }
 
-void Exporter::follow_in_wave(const Decision& decision) {
-  const auto [row, before, after] = decision;
-  if (before == OfferId::none || before == after || gates_.lone().has(row)) return;
-  waits_.limit_if_failover(row, before);
-  // An answer must not pass the news that a gate holds back.
-  if (!is_named(before) || barred_paths_.has(number_of(before))) return;
-  barred_paths_.add(number_of(before));
-  holds_.questions().bar(before, Questions::Bar::held, 1);
-}
-
 void Exporter::keep_order(const Circumstances& circumstances) {
   is_table_complete_ = circumstances.is_complete;
   order().set_abstains(std::ranges::any_of(banks_, [](const auto& outbox) {
@@ -39,18 +29,14 @@ void Exporter::keep_order(const Circumstances& circumstances) {
     holds_.yield_to_wave();
   due_ = std::min(due_, order().run(circumstances.is_decided));
   gates_.release([this](RowId row) { waits_.wake(row); });
-  if (order().is_waiting() || barred_paths_.empty()) return;
-  std::exchange(barred_paths_, {}).for_each([this](OfferNumber path) {
-    holds_.questions().bar(offer_id(path, {}), Questions::Bar::held, -1);
-  });
-  due_ = waits_.now();
+  waits_.set_gated(order().is_waiting());
 }
 
 // Otherwise a route could leave after "done". Lone changes are no part of the wave.
 bool Exporter::may_say_done() const {
   return is_table_complete_ && !installer_.has_changes() && !waits_.defers_all() &&
          !waits_.is_behind() && holds_.active().is_within(gates_.lone()) &&
-         waits_.has_kernel_taken_all_but(gates_.lone());
+         waits_.has_kernel_answered_all_but(gates_.lone());
 }
 
 }  // namespace kestrel

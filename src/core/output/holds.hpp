@@ -10,6 +10,11 @@
 
 namespace kestrel {
 
+inline bool leaves_by(Offer route, Asn neighbor) {
+  const Offer::Words path = route.attributes().path();
+  return !path.empty() && Asn{path.front()} == neighbor;
+}
+
 // When a backup may be announced. Withdrawals alone clear a dead route from the mesh; only
 // announcements of backups that are dead too set it exploring.
 //

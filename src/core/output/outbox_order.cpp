@@ -8,7 +8,8 @@ namespace kestrel {
 // Withdrawals wait too, or each would set its recipient trying backups that are about to go. But a
 // deadline passes every gate.
 void Outbox::stop_at_gates(RowId row, Ruling& ruling) {
-  SlotMask due = ruling.announce | (ruling.verdict == Waits::Verdict::go ? ruling.withdraw : 0);
+  SlotMask due = ruling.announce;
+  if (ruling.verdict == Waits::Verdict::go) due |= ruling.withdraw & ~stopped_.passing;
   if (due == 0) return;
   if (waits_.is_pressing(row)) due &= ~holdings_[row].holders;
   const SlotMask inside = due & recipients_.internal();
@@ -16,15 +17,44 @@ void Outbox::stop_at_gates(RowId row, Ruling& ruling) {
   const SlotMask stopped = gates_.stop(row, {inside, due & ~inside & ~downward, downward});
   if (stopped == 0) return;
   waits_.note_waiting(row);
-  if ((stopped & ruling.announce) != 0 && is_named(table_.rows[row].installed)) unnamed_.add(row);
+  stopped_.holders |= stopped & holdings_[row].holders;
+  stopped_.losers |= stopped & ruling.withdraw;
+  if ((stopped & ruling.withdraw) != 0) stopped_.withdrawals.add(row);
+  if ((stopped & ruling.announce) != 0 && is_named(table_.rows[row].installed))
+    stopped_.unnamed.add(row);
   for (SlotMask* those : {&ruling.announce, &ruling.withdraw, &ruling.done}) *those &= ~stopped;
+}
+
+SlotMask Outbox::behind_gates() const {
+  const Stage closed = gates_.order().closed();
+  if (closed <= Stage::up) return recipients_.all();
+  const SlotMask downward = recipients_.customers() | recipients_.collectors();
+  return (closed <= Stage::above ? recipients_.internal() : 0) |
+         (closed <= Stage::down ? downward : 0);
+}
+
+// Once the rows that were stopped are in the lanes again.
+void Outbox::forget_open_gates() {
+  if (stopped_.holders == 0 || waits_.is_behind()) return;
+  const SlotMask waiting = behind_gates();
+  for (SlotMask* those : {&stopped_.holders, &stopped_.losers, &stopped_.passing}) *those &= waiting;
+  if (stopped_.losers == 0) stopped_.withdrawals = {};
+}
+
+// A lone route waits for no wave, but must not take them past their prefix limits either.
+void Outbox::pass_withdrawals(SlotMask recipients) {
+  recipients &= stopped_.losers;
+  if (recipients == 0) return;
+  stopped_.losers &= ~recipients;
+  stopped_.passing |= recipients;
+  stopped_.withdrawals.for_each([&](RowId row) { schedule(row, recipients); });
 }
 
 // Names pass the gates, so that the catalogs have been fetched when those open. Whoever has no room
 // now is named them along with the routes.
 void Outbox::name_stopped_routes(SlotMask ready) {
-  if (unnamed_.empty()) return;
-  std::exchange(unnamed_, {}).for_each_word([&](std::size_t word, std::uint64_t rows) {
+  if (stopped_.unnamed.empty()) return;
+  std::exchange(stopped_.unnamed, {}).for_each_word([&](std::size_t word, std::uint64_t rows) {
     ready = with_less_than(round_size(table_), ready);
     for (const unsigned at : SetBits{rows}) {
       const auto row = static_cast<RowId>(word * 64 + at);

@@ -12,6 +12,7 @@ using HalfSeconds = std::chrono::duration<std::int64_t, std::ratio<1, 2>>;
 constexpr Duration least_wait = Seconds{3};
 // On a crowded host, sending and reading the backups for a failed link takes the rest of the time.
 constexpr Duration longest_hold_of_a_failover = Seconds{4};
+constexpr Duration longest_wave_after_a_failure = Seconds{5};  // from its last sign of life
 
 bool has_failed(const Source& source) {
   return !source.is_usable() && source.state != SourceState::stale;
@@ -151,16 +152,34 @@ void Waits::start_deadline(RowId row, OfferId route) {
       deadline = {std::min(deadline.second, deadline_for(route))};
     }
   }
-  if (is_held && holds_.cause(row) != Holds::Cause::none) limit_if_failover(row, route);
+  if (is_held && has_failed(table_.source_of(route)) && holds_.cause(row) != Holds::Cause::none)
+    limit_by_doubt(row, second_of(now_ + longest_hold_of_a_failover));
   // What a link in doubt delivers may have been under way since it first fell silent.
   if (const Source& source = table_.source_of(route);
       is_held && !source.is_usable() && source.last_heard > source.heard_before_doubt)
     limit_by_doubt(row, second_of(source.heard_before_doubt + source.grace - time_to_withdraw));
 }
 
-void Waits::limit_if_failover(RowId row, OfferId route) {
-  if (has_failed(table_.source_of(route)))
-    limit_by_doubt(row, second_of(now_ + longest_hold_of_a_failover));
+// The links whose deadlines have yet to pass.
+std::vector<const Source*> Waits::recent_failures() const {
+  std::vector<const Source*> found;
+  for (const Source& source : table_.sources) {
+    if (has_failed(source) && now_ < source.last_heard + source.grace) found.push_back(&source);
+  }
+  return found;
+}
+
+// A colleague's route through the same network looks to our neighbors just like the one that has
+// failed. So the time counts from the failure, or each colleague in turn would add its own.
+void Waits::limit_by_failures(RowId row, std::span<const Source* const> failures) {
+  const OfferId held = deadlines_[row].held;
+  if (held == OfferId::none) return;
+  const Source& source = table_.source_of(held);
+  const bool is_colleagues = source.relationship == Relationship::internal;
+  for (const Source* failed : failures) {
+    if (failed == &source || (is_colleagues && leaves_by(table_.offers[held], failed->asn)))
+      limit_by_doubt(row, second_of(std::max(failed->last_heard + longest_wave_after_a_failure, now_)));
+  }
 }
 
 void Waits::add_cohorts(RowId row, OfferId route) {
@@ -255,8 +274,14 @@ void Waits::wake_overdue() {
   next_look_ = std::chrono::floor<HalfSeconds>(now_) + HalfSeconds{1};
   const Second searched = std::exchange(searched_at_, second_);
   const Second soon = second_of(now_ + least_wait);
+  const auto failures = is_gated_ ? recent_failures() : std::vector<const Source*>{};
   waiting_.for_each([&](RowId row) {
     const Deadline deadline = deadlines_[row];
+    if (!failures.empty()) {
+      const bool was_pressing = deadline_of_doubt(row) <= second_;
+      limit_by_failures(row, failures);
+      if (!was_pressing && deadline_of_doubt(row) <= second_) wake(row);
+    }
     if (has_failed(table_.source_of(deadline.held))) {
       limit_by_doubt(row, second_of(now_ + longest_hold_of_a_failover));
     } else if (!has_kernel_ && !doubted_.has(row)) {

@@ -74,8 +74,8 @@ class Waits : private RowFollower {
   // Call before those who are up to date with this route come to be owed the row. A deadline
   // counts only while someone holds a stale route.
   void start_deadline(RowId row, OfferId route);
-  // Call after that, for a wait of the caller's own.
-  void limit_if_failover(RowId row, OfferId route);
+  // Whether rows may be waiting for a wave.
+  void set_gated(bool is_gated) { is_gated_ = is_gated; }
   // A wait has none while the route that was installed before it works. But a recipient that is set
   // aside may hold another.
   [[nodiscard]] bool has_deadline(RowId row) const { return !works(row, deadlines_[row].held); }
@@ -112,8 +112,9 @@ class Waits : private RowFollower {
     if (!untaken_.has(row)) return Standing::taken;
     return failing_.has(row) ? Standing::failing : Standing::behind;
   }
-  [[nodiscard]] bool has_kernel_taken_all_but(const RowSet& rows) const {
-    return untaken_.is_within(rows);
+  // What it has refused is withdrawn, and not waited for.
+  [[nodiscard]] bool has_kernel_answered_all_but(const RowSet& rows) const {
+    return untaken_.is_within(rows, failing_);
   }
   void set_standing(RowId row, Standing standing);
   [[nodiscard]] bool withholds_own_routes() const { return withholds_own_routes_; }
@@ -144,6 +145,8 @@ class Waits : private RowFollower {
   void remember(RowId row, Staleness staleness);
   bool note_death(RowId row, OfferId route);
   void limit_by_doubt(RowId row, Second second);
+  [[nodiscard]] std::vector<const Source*> recent_failures() const;
+  void limit_by_failures(RowId row, std::span<const Source* const> failures);
   [[nodiscard]] bool has_stale_holders(RowId row) const;
   void renew(RowId row, Deadline& deadline) const;
   void add_cohorts(RowId row, OfferId route);
@@ -180,6 +183,7 @@ class Waits : private RowFollower {
   Crowding crowding_;
   std::vector<const Holdings*> banks_;
   bool has_kernel_ = false;
+  bool is_gated_ = false;
   bool is_behind_ = false;  // with the woken rows
   Second searched_at_ = 0;
   Instant next_look_;

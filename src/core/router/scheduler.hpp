@@ -11,7 +11,7 @@ class Scheduler {
   Scheduler(RouterParts& parts, const Roster& roster) : parts_{parts}, roster_{roster} {}
 
   void note_read(std::size_t bytes) { bytes_read_ += bytes; }
-  void note_round_trip(Duration worst) { parts_.rib.exporter().holds().note_round_trip(worst); }
+  void note_round_trip(Duration worst) { parts_.rib.exporter().note_round_trip(worst); }
   // Call when the router's timers have run. Says when to begin the next turn.
   Instant finish_turn(Instant now, Instant timers_due);
 

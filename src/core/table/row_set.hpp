@@ -23,10 +23,10 @@ class RowSet {
     return index < words_.size() ? words_[index] : 0;
   }
 
-  [[nodiscard]] bool is_within(const RowSet& other) const {
+  [[nodiscard]] bool is_within(const auto&... others) const {
     for (std::size_t group = 0; !empty() && group < summary_.size(); ++group) {
       for (const unsigned at : SetBits{summary_[group]}) {
-        if ((words_[group * 64 + at] & ~other.word(group * 64 + at)) != 0) return false;
+        if ((words_[group * 64 + at] & ~(others.word(group * 64 + at) | ...)) != 0) return false;
       }
     }
     return true;

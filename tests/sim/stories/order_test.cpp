@@ -18,7 +18,7 @@ using testing::HasSubstr;
 using testing::Le;
 using testing::ThrowsMessage;
 
-constexpr Order::Sizes all_is_large{.large = 0, .lone = 0};
+constexpr Order::Sizes all_is_large{.large = 0, .lone = 0, .round_trips = 0};
 
 std::string prefix_of(unsigned member, unsigned number = 0) {
   return fmt::format("11.{}.{}.0/24", member, number);
@@ -183,7 +183,7 @@ struct Carrier : testing::Test {
     net.advance(20ms);
   }
 
-  SimulatedExchange net{Seed{3}, {.temper = {.sizes = Order::Sizes{.large = 8, .lone = 16}}}};
+  SimulatedExchange net{Seed{3}, {.temper = {.sizes = Order::Sizes{.large = 8, .lone = 16, .round_trips = 0}}}};
   RouterIndex carrier = net.add_router(Asn{100});
   RouterIndex shop = net.add_router(Asn{200});
   RouterIndex left = net.add_router(Asn{300});

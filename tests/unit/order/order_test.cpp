@@ -207,7 +207,7 @@ TEST_F(OrderTest, NobodyWaitsForASuspectLinkALostSessionOrASibling) {
 }
 
 TEST_F(OrderTest, AWaveDiesAfterManyHops) {
-  order.hear(customer, {.stage = up, .hops = 63});
+  order.hear(customer, {.stage = up, .hops = 249});
   const std::optional<Marker> passed_on = order.before_round(provider, false);
   ASSERT_TRUE(passed_on);
 
