@@ -69,7 +69,6 @@ class Monitor : private NeighborObserver, private TableObserver {
   // Another router has taken its place.
   void after_upgrading();
   void set_running_since(Instant since) { running_since_ = since; }
-  void set_has_lone_changes(bool has) { has_lone_changes_ = has; }
   void set_worst_lag(Duration lag) { worst_lag_ = lag; }
   // A route that is the best again has ceased to stay, even if the router has more work.
   void when_busy();
@@ -130,7 +129,8 @@ class Monitor : private NeighborObserver, private TableObserver {
   bool note_markers(const LiveSession& session, std::span<const catalogs::Record> records,
                     Transcript::Statement& statement);
   void hear_marker(Socket& socket, const Transcript::Statement& statement) const;
-  void check_done(const LiveSession& session) const;
+  void check_done(const LiveSession& session, std::uint8_t stage) const;
+  [[nodiscard]] bool passes_as_lone(const Prefix& prefix) const;
   [[nodiscard]] Instant end_of_gates() const;
   void note_installation(const Prefix& prefix);
   void check_withdrawal_may_wait(const LiveSession& session, const Prefix& prefix) const;
@@ -224,7 +224,6 @@ class Monitor : private NeighborObserver, private TableObserver {
   Instant last_change_;
   Instant said_busy_at_;
   mutable Instant gates_ended_at_;  // as last worked out
-  bool has_lone_changes_ = true;
   std::uint64_t last_resorts_ = 0;
 };
 

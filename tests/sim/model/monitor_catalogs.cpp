@@ -45,6 +45,7 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
       message, {session.plan->families, {.internal = true}}, witness_.library);
   catalogs::require(!meaning.has_faulty_specimen, "a specimen is faulty");
   Transcript::Statement statement{.end = transcript.parsed};
+  const std::uint8_t stage_before = transcript.stage;
   const bool is_done = note_markers(session, meaning.records, statement);
   for (const catalogs::Record& record : meaning.records) {
     catalogs::require(
@@ -71,7 +72,7 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
     if (attributes) tally_.announced_by_name += prefixes.size();
     note_routes(session, std::move(prefixes), attributes, transcript.has_said_busy || is_done);
   }
-  if (is_done) check_done(session);
+  if (is_done || transcript.stage > stage_before) check_done(session, transcript.stage);
 } catch (const catalogs::Breach& breach) {
   fail(fmt::format("broke a rule of catalogs towards r{}: {}", session.plan->who.index,
                    breach.what()));

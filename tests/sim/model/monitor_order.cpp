@@ -24,6 +24,8 @@ bool Monitor::note_markers(const LiveSession& session, std::span<const catalogs:
             session.plan->who.index, record.stage);
     const bool is_busy = record.stage != catalogs::last_stage;
     statement.is_busy = is_busy;
+    statement.has_report |= record.is_report;
+    session.socket->out.transcript.stage = record.stage;
     if (is_busy) said_busy_at_ = last_change_ = witness_.world.now();
     is_done = std::exchange(session.socket->out.transcript.has_said_busy, is_busy) && !is_busy;
     tally_.waves += is_done ? 1 : 0;
@@ -35,6 +37,7 @@ void Monitor::hear_marker(Socket& socket, const Transcript::Statement& statement
   Transcript& transcript = socket.in().transcript;
   const Instant now = witness_.world.now();
   if (transcript.heard_busy_at > transcript.heard_done_at) transcript.delivered_at = now;
+  if (statement.has_report) transcript.reported_at = now;
   if (!statement.is_busy ||
       *statement.is_busy == (transcript.heard_busy_at > transcript.heard_done_at))
     return;
@@ -44,25 +47,37 @@ void Monitor::hear_marker(Socket& socket, const Transcript::Statement& statement
       std::max(now, latest + Duration{1});
 }
 
+// Only the router knows which changes it has let pass.
+bool Monitor::passes_as_lone(const Prefix& prefix) const {
+  const Table& table = router_.rib().table();
+  const PrefixId id = table.prefixes.find(prefix);
+  return id != PrefixIndex::absent && router_.output().gates().lone().has(table.rows.row_of(id));
+}
+
 // No route leaves after "done": the neighbor has all that follows from what the router has read.
-// Only the router knows which changes it has let pass as lone, so it must have been allowed none.
-void Monitor::check_done(const LiveSession& session) const {
-  if (has_lone_changes_) return;
+// A colleague that is told of a later stage than the first has our own and our customers' routes.
+void Monitor::check_done(const LiveSession& session, std::uint8_t stage) const {
+  const auto is_from_below = [](const std::optional<Route>& route) {
+    return route && (route->from == nullptr || route->from->relationship == Relationship::customer);
+  };
   const ByPrefix<Transcript::Told>& told = session.socket->out.transcript.told;
   for (const auto& [prefix, changed] : changed_at_) {
     const std::optional<Route> route = expected(prefix);
     if (route && is_bulky(route->attributes)) continue;
+    if (stage != catalogs::last_stage && !is_from_below(route)) continue;
     const auto due = route ? exported(side_of(session), prefix, *route) : std::nullopt;
     const auto found = told.find(prefix);
     const Attributes* held = found == told.end() ? nullptr : found->second.attributes.get();
     if (held == nullptr ? !due : due == *held) continue;
-    fail(fmt::format("tells r{} that it is done, but for {} has yet to replace {} with {}",
-                     session.plan->who.index, to_string(prefix), describe(held),
+    if (passes_as_lone(prefix)) continue;
+    fail(fmt::format("tells r{} that it is done up to stage {}, but for {} has {} in place of {}",
+                     session.plan->who.index, stage, to_string(prefix), describe(held),
                      describe(due ? &*due : nullptr)));
   }
 }
 
-// Until when routes may have waited for a wave. A neighbor gains time only by what others deliver.
+// Until when routes may have waited for a wave. A neighbor gains time only by its reports, and by what
+// others deliver.
 Instant Monitor::end_of_gates() const {
   const Instant now = witness_.world.now();
   const Instant end_of_gathering = std::min(now, last_change_ + longest_gathering + 2 * worst_lag_);
@@ -75,7 +90,7 @@ Instant Monitor::end_of_gates() const {
     if (out.transcript.has_said_busy || (out.is_blocked && in.offers_catalogs))
       end = std::max(end, end_of_gathering);
     if (in.heard_busy_at == Instant::min()) continue;
-    Instant since = in.heard_busy_at;
+    Instant since = std::max(in.heard_busy_at, in.reported_at);
     for (const auto& [other_index, other] : sessions_) {
       if (other_index != index) since = std::max(since, other.socket->in().transcript.delivered_at);
     }

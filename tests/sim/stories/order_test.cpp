@@ -29,8 +29,8 @@ struct Ladder {
   static constexpr RouterIndex members = 14;
   static constexpr RouterIndex last = 2 * members - 1;
 
-  Ladder(std::uint64_t seed, Order::Sizes sizes)
-      : net{Seed{seed}, {.cable = {.delay = 2ms}, .temper = {.sizes = sizes}}} {
+  Ladder(std::uint64_t seed, Order::Sizes sizes, Duration delay = 2ms)
+      : net{Seed{seed}, {.cable = {.delay = delay}, .temper = {.sizes = sizes}}} {
     Dice dice{Seed{seed}};
     for (RouterIndex member = 0; member < members; ++member) {
       const auto [one, other] = net.add_members(Asn{100 + member}, Asn{100 + member});
@@ -86,6 +86,22 @@ TEST_P(EachSeed, ALossCrossesEachSessionOnceAndNoRouteLeavesAfterDone) {
   EXPECT_LE(after.waves - mesh.before.waves, 2 * (mesh.links.size() + Ladder::members));
   EXPECT_EQ(after.unordered, mesh.before.unordered);
   EXPECT_EQ(after.questions, mesh.before.questions);
+}
+
+TEST_P(EachSeed, AWaveStaysInOrderThoughItTakesLongerThanAnyNeighborMay) {
+  Ladder mesh{GetParam(), all_is_large, 100ms};
+  mesh.net.settle();
+
+  EXPECT_GT(mesh.lose_the_last_member(), 3s);
+  EXPECT_EQ(mesh.net.total().unordered, mesh.before.unordered);
+  EXPECT_LE(mesh.net.total().waves - mesh.before.waves, 2 * (mesh.links.size() + Ladder::members));
+}
+
+TEST_P(EachSeed, AShortRepairOverDistantLinksMakesNoWave) {
+  Ladder mesh{GetParam(), {.large = 0, .lone = 0}, 10ms};
+  mesh.net.settle();
+  mesh.lose_the_last_member();
+  EXPECT_EQ(mesh.net.total().waves, mesh.before.waves);
 }
 
 TEST_P(EachSeed, ANeighborThatIsNeverDoneCostsAtMostTwoSeconds) {
@@ -183,6 +199,16 @@ struct Carrier : testing::Test {
     net.advance(20ms);
   }
 
+  // Each of the two passes for progress while we wait for the other.
+  void keep_gates_closed() {
+    for (const RouterIndex router : {left, right}) {
+      stall(router);
+      for (unsigned round = 1; round < 200; ++round)
+        net.world().after(round * 100ms, [=, this] { announce_many(router, round); });
+    }
+    net.advance(1s);
+  }
+
   SimulatedExchange net{Seed{3}, {.temper = {.sizes = Order::Sizes{.large = 8, .lone = 16, .round_trips = 0}}}};
   RouterIndex carrier = net.add_router(Asn{100});
   RouterIndex shop = net.add_router(Asn{200});
@@ -230,21 +256,64 @@ TEST_F(Carrier, ANeighborGainsNoTimeBySendingRoutesForEver) {
   }
 }
 
-// Each of the two passes for progress while we wait for the other.
 TEST_F(Carrier, ADeadlinePassesGatesThatTwoNeighborsKeepClosed) {
   announce_many(shop);
   net.settle();
-  for (const RouterIndex router : {left, right}) {
-    stall(router);
-    for (unsigned round = 1; round < 200; ++round)
-      net.world().after(round * 100ms, [=, this] { announce_many(router, round); });
-  }
-  net.advance(1s);
+  keep_gates_closed();
   net.kill(shop);
 
   const Duration took = time_until([&] { return !net.route(top, prefix_of(shop, 1)); });
   EXPECT_GT(took, 2s);
   EXPECT_LE(took, 5s);
+}
+
+TEST_F(Carrier, AColleaguesRouteThroughANetworkThatWeHaveLostTooPassesAsSoon) {
+  const RouterIndex colleague = net.add_router(Asn{100});
+  net.join(carrier, colleague);
+  net.sell_transit(colleague, shop);
+  net.edit(colleague, shop).imports = {{.preference = 900}};
+  net.settle();
+  announce_many(shop);
+  net.settle();
+  keep_gates_closed();
+  net.kill(shop);
+
+  EXPECT_THAT(time_until([&] { return !net.route(top, prefix_of(shop, 1)); }),
+              AllOf(Gt(2s), Le(6s)));
+}
+
+TEST_F(Carrier, ALoneRouteTakesNoNeighborPastItsLimitWhileWithdrawalsWait) {
+  announce_many(right);
+  net.edit(top, carrier).max_prefixes = 43;
+  net.settle();
+  stall(left);
+  net.node(right).withdraw_all();
+  net.advance(100ms);
+  ASSERT_TRUE(net.route(top, prefix_of(right, 1)));
+
+  for (const unsigned number : {1, 2}) net.originate(shop, prefix_of(shop, number));
+  EXPECT_LT(time_until([&] { return net.route(top, prefix_of(shop, 2)).has_value(); }), 20ms);
+  net.settle();
+  EXPECT_EQ(net.tally(top).sessions_lost, 0);
+}
+
+// A reflector has no part in the order, so it asks about its backups.
+TEST_F(Carrier, NoAnswerVouchesForARouteWhoseWithdrawalWaits) {
+  const auto [reflector, client] = net.add_members(Asn{700}, Asn{700});
+  const RouterIndex watcher = net.add_router(Asn{800});
+  net.join(reflector, client);
+  net.edit(reflector, client).reflector_client = true;
+  net.sell_transit(carrier, reflector);
+  for (const RouterIndex customer : {shop, watcher}) net.sell_transit(reflector, customer);
+  net.settle();
+  announce_many(shop);
+  net.settle();
+  stall(left);
+  net.kill(shop);
+
+  const auto has_changed = [&] { return net.path(watcher, prefix_of(shop, 1)).size() != 2; };
+  EXPECT_GT(time_until(has_changed), 500ms);
+  EXPECT_FALSE(net.route(watcher, prefix_of(shop, 1)));
 }
 
 TEST(Order, TheMonitorFindsARouterThatIsDoneTooSoon) {

@@ -57,7 +57,6 @@ void Node::start() {
   if (temper.kernel_time) kernel_ = std::make_unique<SlowKernel>(world_);
   set_up_router();
   monitor_ = std::make_unique<Monitor>(witness_, loaded_, *router_, kernel_.get(), tally_);
-  monitor_->set_has_lone_changes(!temper.sizes || temper.sizes->lone > 0);
   resume();
 }
 

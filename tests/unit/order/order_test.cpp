@@ -187,6 +187,46 @@ TEST_F(OrderTest, TheWaitLastsWhileOthersDeliverAndAtMostTwoSecondsMore) {
   EXPECT_EQ(closed_after(due - now), done);
 }
 
+TEST_F(OrderTest, ReportsProlongTheWaitButOnlySoFar) {
+  const auto report = [this] { order.hear(customer, {.stage = up, .is_report = true}); };
+  EXPECT_EQ(time_closed(10s, report), 10s);
+  EXPECT_LE(time_closed(10s, [] {}), 2s);
+  EXPECT_LE(time_closed(300s, report), 32s);
+}
+
+TEST_F(OrderTest, OnlyProgressIsReportedAndNotTooOften) {
+  unsigned reports = 0;
+  const auto count = [&] {
+    reports += order.before_round(provider, false).value_or(Marker{}).is_report ? 1 : 0;
+  };
+  order.hear(customer, {up});
+  time_closed(900ms, count);
+  EXPECT_EQ(reports, 0);
+
+  time_closed(5s, [&] {
+    order.hear(customer, {.stage = up, .is_report = true});
+    count();
+  });
+  EXPECT_EQ(reports, 10);
+}
+
+TEST_F(OrderTest, OnDistantLinksOnlyAChangeThatLastsStartsAWave) {
+  order.note_round_trip(20ms);
+  const auto change = [this] { order.note_change({100'000, below}); };
+  EXPECT_EQ(time_closed(1900ms, change), 0s);
+  closed_after(2s);
+  order.begin_transfer(provider, {.rows = 4000, .prefixes = 4000});
+  EXPECT_THAT(round_for(provider, true), IsEmpty());
+  EXPECT_EQ(time_closed(2500ms, change), 500ms);
+}
+
+TEST_F(OrderTest, NewsThatComesBackDownAddsNoHopsToTheWayUp) {
+  order.hear(customer, {.stage = up, .hops = 3});
+  order.hear(provider, {.stage = down, .hops = 40});
+  EXPECT_EQ(order.before_round(provider, false), (Marker{.stage = up, .hops = 4}));
+  EXPECT_EQ(order.before_round(customer, false), (Marker{.stage = down, .hops = 41}));
+}
+
 TEST_F(OrderTest, PatienceReturnsOnceTheNeighborIsDone) {
   order.hear(customer, {up});
   closed_after(5s);
