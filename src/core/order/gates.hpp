@@ -51,7 +51,10 @@ class Gates : private RowFollower {
 
   void add_if_new(const Decision& decision, Order::Change& change) const;
   [[nodiscard]] bool is_from_below(OfferId route) const {
-    return route != OfferId::none && table_.offers.rank(route).reach() == Reach::everyone;
+    if (route == OfferId::none) return false;
+    return table_.offers.rank(route).reach() == Reach::everyone ||
+           table_.offers.source_of(route) == local_slot ||
+           table_.source_of(route).relationship == Relationship::customer;
   }
 
   const Table& table_;

@@ -15,6 +15,8 @@ constexpr Duration lull = Milliseconds{900};
 constexpr Duration between_reports = Milliseconds{500};
 constexpr Duration gap_in_a_spell = Seconds{1};
 constexpr Duration time_to_gather = Milliseconds{30};
+// Or "done" would arrive by a short way before "busy" by a longer one, and the wave break up.
+constexpr int round_trips_to_gather = 3;
 // More than a marker, a keepalive and a few questions.
 constexpr std::size_t bytes_of_progress = 256;
 // In a cycle of providers, "busy" and "done" could chase each other for ever.
@@ -159,7 +161,7 @@ void Order::note_change(Change change) {
   if (std::ranges::none_of(parties_, would_wait)) return;
   if (gathering_ == done) own_patience_.rest(now_ - std::exchange(gathered_at_, now_));
   gathering_ = std::min(gathering_, change.first);
-  gathering_until_ = now_ + time_to_gather;
+  gathering_until_ = now_ + time_to_gather + round_trips_to_gather * worst_round_trip_;
   has_losses_ |= change.has_losses;
   close(gathering_, gathering_);
 }

@@ -17,7 +17,12 @@ void Outbox::stop_at_gates(RowId row, Ruling& ruling) {
   const SlotMask stopped = gates_.stop(row, {inside, due & ~inside & ~downward, downward});
   if (stopped == 0) return;
   waits_.note_waiting(row);
-  stopped_.holders |= stopped & holdings_[row].holders;
+  if (const SlotMask holders = stopped & holdings_[row].holders; holders != 0) {
+    stopped_.holders |= holders;
+    const OfferId held = waits_.held(row);
+    held == OfferId::none ? void(stopped_.of_unknown_paths |= holders)
+                          : stopped_.paths.add(number_of(held));
+  }
   stopped_.losers |= stopped & ruling.withdraw;
   if ((stopped & ruling.withdraw) != 0) stopped_.withdrawals.add(row);
   if ((stopped & ruling.announce) != 0 && is_named(table_.rows[row].installed))
@@ -37,8 +42,40 @@ SlotMask Outbox::behind_gates() const {
 void Outbox::forget_open_gates() {
   if (stopped_.holders == 0 || waits_.is_behind()) return;
   const SlotMask waiting = behind_gates();
-  for (SlotMask* those : {&stopped_.holders, &stopped_.losers, &stopped_.passing}) *those &= waiting;
+  for (SlotMask* those : {&stopped_.holders, &stopped_.losers, &stopped_.passing, &stopped_.of_unknown_paths}) *those &= waiting;
   if (stopped_.losers == 0) stopped_.withdrawals = {};
+  if (stopped_.holders == 0) stopped_.paths = {};
+  release_answers(~waiting);
+}
+
+// An answer vouches for a path, so it must follow the news of all the rows that have left that.
+void Outbox::stop_answers(SlotMask ready) {
+  OwedPaths& owed = owed_paths(RecordKind::answer);
+  const SlotMask those = ready & stopped_.holders & owed.recipients();
+  owed.for_each(those, [&](unsigned position, QuestionId question) {
+    const bool is_known =
+        !is_route_question(question) && (stopped_.of_unknown_paths & bit(position)) == 0;
+    const auto path = is_known ? writer_.paths().offer_of(question) : std::nullopt;
+    if (path && !stopped_.paths.has(number_of(*path))) {
+      writer_.records().write(record_about(RecordKind::answer, question), bit(position));
+    } else {
+      stopped_.answers.add(position, question);
+    }
+  });
+  owed.clear(those);
+}
+
+void Outbox::release_answers(SlotMask recipients) {
+  stopped_.answers.for_each(recipients, std::bind_front(&Outbox::owe, this, RecordKind::answer));
+  stopped_.answers.clear(recipients);
+}
+
+Instant Outbox::watch_stopped_answers(Instant now) {
+  if (stopped_.answers.recipients() == 0) return never;
+  if (now < stopped_.next_waits) return stopped_.next_waits;
+  for (const unsigned position : SetBits{stopped_.answers.recipients()})
+    owe(RecordKind::wait, position, stopped_.answers.first(position));
+  return stopped_.next_waits = now + between_waits;
 }
 
 // A lone route waits for no wave, but must not take them past their prefix limits either.

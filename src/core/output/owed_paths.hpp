@@ -2,11 +2,14 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "core/base/time.hpp"
 #include "core/table/ids.hpp"
 #include "core/table/row_set.hpp"
 #include "core/wire/catalog_records.hpp"
 
 namespace kestrel {
+
+constexpr Duration between_waits = Milliseconds{300};
 
 // What a question is known by: a path's number, or above those the serial of an ASK_ROUTE.
 using QuestionId = std::uint32_t;
@@ -34,6 +37,7 @@ class OwedPaths {
     for (const unsigned position : SetBits{among & recipients_}) paths_.erase(position);
     recipients_ &= ~among;
   }
+  [[nodiscard]] QuestionId first(unsigned position) const { return paths_.at(position).first(); }
   // Calls `visit(position, path)`.
   void for_each(SlotMask among, const auto& visit) const {
     for (const unsigned position : SetBits{among & recipients_})

@@ -9,7 +9,6 @@ namespace {
 constexpr Duration wait_before_asking = Milliseconds{40};
 // All that a paused or mute source can cost.
 constexpr Duration patience = Milliseconds{1450};
-constexpr Duration between_waits = Milliseconds{300};
 // Two paths' answers can wait for each other's holds. That is likely once only WAITs come.
 constexpr Duration lull = Milliseconds{350};
 // A neighbor that only says WAIT gains no more than this.

@@ -173,11 +173,11 @@ std::vector<const Source*> Waits::recent_failures() const {
 // failed. So the time counts from the failure, or each colleague in turn would add its own.
 void Waits::limit_by_failures(RowId row, std::span<const Source* const> failures) {
   const OfferId held = deadlines_[row].held;
-  if (held == OfferId::none) return;
-  const Source& source = table_.source_of(held);
+  const Source& source =
+      held != OfferId::none ? table_.source_of(held) : table_.sources[staleness_of(row).source];
   const bool is_colleagues = source.relationship == Relationship::internal;
   for (const Source* failed : failures) {
-    if (failed == &source || (is_colleagues && leaves_by(table_.offers[held], failed->asn)))
+    if (failed == &source || (is_colleagues && (held == OfferId::none || leaves_by(table_.offers[held], failed->asn))))
       limit_by_doubt(row, second_of(std::max(failed->last_heard + longest_wave_after_a_failure, now_)));
   }
 }
@@ -277,7 +277,7 @@ void Waits::wake_overdue() {
   const auto failures = is_gated_ ? recent_failures() : std::vector<const Source*>{};
   waiting_.for_each([&](RowId row) {
     const Deadline deadline = deadlines_[row];
-    if (!failures.empty()) {
+    if (!failures.empty() && has_stale_holders(row)) {
       const bool was_pressing = deadline_of_doubt(row) <= second_;
       limit_by_failures(row, failures);
       if (!was_pressing && deadline_of_doubt(row) <= second_) wake(row);

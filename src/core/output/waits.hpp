@@ -74,6 +74,8 @@ class Waits : private RowFollower {
   // Call before those who are up to date with this route come to be owed the row. A deadline
   // counts only while someone holds a stale route.
   void start_deadline(RowId row, OfferId route);
+  // The route that neighbors hold meanwhile. None if they hold several, or if it has been freed.
+  [[nodiscard]] OfferId held(RowId row) const { return deadlines_[row].held; }
   // Whether rows may be waiting for a wave.
   void set_gated(bool is_gated) { is_gated_ = is_gated; }
   // A wait has none while the route that was installed before it works. But a recipient that is set

@@ -80,7 +80,11 @@ void Monitor::check_done(const LiveSession& session, std::uint8_t stage) const {
 // others deliver.
 Instant Monitor::end_of_gates() const {
   const Instant now = witness_.world.now();
-  const Instant end_of_gathering = std::min(now, last_change_ + longest_gathering + 2 * worst_lag_);
+  Duration round_trip{};
+  for (const auto& [index, session] : sessions_)
+    round_trip = std::max(round_trip, 2 * session.socket->cable->traits.delay);
+  const Instant end_of_gathering =
+      std::min(now, last_change_ + longest_gathering + 3 * round_trip + 2 * worst_lag_);
   Instant end = gates_ended_at_;
   // Those whom it has told may have gone since.
   if (now <= said_busy_at_ + cost_of_a_busy_neighbor) end = std::max(end, end_of_gathering);

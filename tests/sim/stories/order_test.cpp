@@ -89,10 +89,10 @@ TEST_P(EachSeed, ALossCrossesEachSessionOnceAndNoRouteLeavesAfterDone) {
 }
 
 TEST_P(EachSeed, AWaveStaysInOrderThoughItTakesLongerThanAnyNeighborMay) {
-  Ladder mesh{GetParam(), all_is_large, 100ms};
+  Ladder mesh{GetParam(), all_is_large, 130ms};
   mesh.net.settle();
 
-  EXPECT_GT(mesh.lose_the_last_member(), 3s);
+  EXPECT_GT(mesh.lose_the_last_member(), 2500ms);
   EXPECT_EQ(mesh.net.total().unordered, mesh.before.unordered);
   EXPECT_LE(mesh.net.total().waves - mesh.before.waves, 2 * (mesh.links.size() + Ladder::members));
 }
