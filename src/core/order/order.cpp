@@ -102,7 +102,7 @@ void Order::hear(Slot slot, Marker marker) {
     }
     party.changed_at = now_;
   }
-  if (marker.stage > party.heard.stage || marker.is_report) report_progress(slot);
+  if (marker.is_report) report_progress(slot);
   party.heard = marker;
   if (marker.stage == done) return;
   if (marker.is_report) take_report(party);
@@ -120,8 +120,10 @@ void Order::count_hops(const Party& party) {
   hops = std::max<std::uint8_t>(hops, party.heard.hops + (party.is_colleague() ? 0 : 1));
 }
 
-// So a router need only judge its own neighbors, however long the chain behind them.
+// So a router need only judge its own neighbors, however long the chain behind them. A report
+// revives no wait, or routers in a cycle of providers would start each other's again.
 void Order::take_report(Party& party) {
+  if (!party.is_awaited && party.patience.left() == Duration{}) return;
   const Instant since = std::max(party.changed_at, party.reported_at);
   party.trust.spend(std::min(now_ - since, lull + most_patience));
   if (party.trust.left() == Duration{}) return;
@@ -129,6 +131,7 @@ void Order::take_report(Party& party) {
   party.patience.restore();
 }
 
+// Only routes are progress, since "done" may only mean that somebody has given up.
 // A report that comes too soon is dropped, so that none circles where routers wait for each other.
 void Order::report_progress(Slot from) {
   if (!parties_[from].is_awaited || now_ < reported_at_ + between_reports) return;
@@ -161,7 +164,7 @@ void Order::note_change(Change change) {
   if (std::ranges::none_of(parties_, would_wait)) return;
   if (gathering_ == done) own_patience_.rest(now_ - std::exchange(gathered_at_, now_));
   gathering_ = std::min(gathering_, change.first);
-  gathering_until_ = now_ + time_to_gather + round_trips_to_gather * worst_round_trip_;
+  gathering_until_ = now_ + std::min(time_to_gather + round_trips_to_gather * worst_round_trip_, between_reports);
   has_losses_ |= change.has_losses;
   close(gathering_, gathering_);
 }

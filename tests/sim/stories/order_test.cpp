@@ -91,6 +91,11 @@ TEST_P(EachSeed, ALossCrossesEachSessionOnceAndNoRouteLeavesAfterDone) {
 TEST_P(EachSeed, AWaveStaysInOrderThoughItTakesLongerThanAnyNeighborMay) {
   Ladder mesh{GetParam(), all_is_large, 130ms};
   mesh.net.settle();
+  for (unsigned number = 1; number <= 100; ++number) {
+    const Prefix prefix = Prefix::parse(prefix_of(Ladder::members - 1, number)).value();
+    for (const RouterIndex router : {Ladder::last - 1, Ladder::last})
+      mesh.net.node(router).announce(prefix, {}, {});
+  }
 
   EXPECT_GT(mesh.lose_the_last_member(), 2500ms);
   EXPECT_EQ(mesh.net.total().unordered, mesh.before.unordered);

@@ -191,7 +191,11 @@ TEST_F(OrderTest, ReportsProlongTheWaitButOnlySoFar) {
   const auto report = [this] { order.hear(customer, {.stage = up, .is_report = true}); };
   EXPECT_EQ(time_closed(10s, report), 10s);
   EXPECT_LE(time_closed(10s, [] {}), 2s);
-  EXPECT_LE(time_closed(300s, report), 32s);
+  EXPECT_EQ(time_closed(10s, report), 0s);
+
+  order.hear(customer, {done});
+  closed_after(4s);
+  EXPECT_THAT(time_closed(300s, report), testing::AllOf(testing::Gt(39s), testing::Le(42s)));
 }
 
 TEST_F(OrderTest, OnlyProgressIsReportedAndNotTooOften) {
