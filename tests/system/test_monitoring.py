@@ -52,7 +52,7 @@ def test_metrics_pass_promtool_and_follow_reloads(network: Network) -> None:
     kestrel.host.run("promtool", "check", "metrics", stdin=text)
     carrier = '{neighbor="carrier",asn="64502",relationship="provider"}'
     assert {"kestrel_routes 5", "kestrel_last_reload_successful 1",
-            "kestrel_last_resort_withdrawals_total 0",
+            "kestrel_last_resort_withdrawals_total 0", "kestrel_waves_total 0",
             f"kestrel_neighbor_up{carrier} 1", f"kestrel_neighbor_received_prefixes{carrier} 3",
             f"kestrel_neighbor_accepted_prefixes{carrier} 2"} <= set(text.splitlines())
 

@@ -50,4 +50,10 @@ bool Exporter::is_owed(RowId row, Slot recipient) const {
          (outbox_of(recipient).holdings()[row].owed & mask_of(recipient)) != 0;
 }
 
+bool Exporter::waits_for_wave(PrefixId id, Slot recipient) const {
+  const RowId row = table_.rows.row_of(id);
+  return is_owed(row, recipient) && !gates_.lone().has(row) &&
+         outbox_of(recipient).is_behind_gates(mask_of(recipient));
+}
+
 }  // namespace kestrel

@@ -117,6 +117,10 @@ std::string format_metrics(const Router& router, const DaemonHealth& health) {
   out.add("last_resort_withdrawals_total",
           "Prefixes withdrawn from a neighbor because their backup could not be sent in time.",
           router.output().last_resort_withdrawals());
+  out.add("waves_total", "Times that announcements waited for a wave.",
+          router.output().order().waves());
+  out.add("wave_timeouts_total", "Times that a busy neighbor was waited for in vain.",
+          router.output().order().give_ups());
   out.add("attribute_sets", "Distinct attribute sets held.", router.selection().distinct_offers());
   out.add("settled", "1 if no input, decision or output is pending.", health.is_settled ? 1 : 0);
   out.add("last_reload_successful", "0 if the latest reload was refused or rolled back.",

@@ -5,10 +5,11 @@ import hashlib
 from harness import tables, wire
 
 CAPABILITY = wire.capability(239, b"KRGP\3")
+MARKERS = wire.capability(239, b"KRFT" + wire.u16(4))
 MESSAGE_TYPE = 240
 NAME, WANT, BODY, HAVE, REFUSE, FORGET = range(1, 7)
 PATH, ANNOUNCE, WITHDRAW, BLAME, ASK, ANSWER, WAIT, SYNC, SYNCED = range(7, 16)
-ASK_ROUTE, ANSWER_ROUTE, LOSS = range(16, 19)
+ASK_ROUTE, ANSWER_ROUTE, LOSS, MARKER = range(16, 20)
 ALL_ENTRIES = b"\x40\0"
 
 
@@ -40,6 +41,10 @@ def path(specimen: bytes, number: int = 0) -> bytes:
 
 def announce(number: int, entries: bytes = ALL_ENTRIES, path_number: int = 0) -> bytes:
     return record(ANNOUNCE, number, wire.u16(path_number) + entries)
+
+
+def marker(stage: int, hops: int = 0, flags: int = 0) -> bytes:
+    return bytes([MARKER, stage, hops, flags])
 
 
 def message(records: bytes) -> bytes:

@@ -190,11 +190,24 @@ std::string hold_reason(const Router& router, const Entry& entry) {
   return fmt::format("held back until {} confirms that the route works", source->config().name);
 }
 
+std::string wave_reason(const Router& router) {
+  const Order& order = router.output().order();
+  std::vector<std::string_view> busy;
+  for (const auto& neighbor : router.neighbors()) {
+    if (order.is_busy(neighbor->slot()) && !order.has_given_up_on(neighbor->slot()))
+      busy.push_back(neighbor->config().name);
+  }
+  return fmt::format("held back by a wave{}{}", busy.empty() ? "" : "; still busy: ",
+                     fmt::join(busy, ", "));
+}
+
 std::string export_reason(const Router& router, const Entry& entry, Slot slot, bool is_sent) {
   if (auto paths = describe_paths_due(router, entry, slot); !paths.empty()) return paths;
   ExportedRoute scratch;
   const OwedRoute owed = owed_route(router.output(), entry, entry.id(), slot, scratch);
+  const bool waits_for_wave = router.output().waits_for_wave(entry.id(), slot);
   if (!owed.route) {
+    if (is_sent && waits_for_wave) return "its withdrawal is " + wave_reason(router);
     return fmt::format("{}: {}", is_sent ? "about to be withdrawn" : "not sent",
                        refusals_in(router, owed));
   }
@@ -204,6 +217,7 @@ std::string export_reason(const Router& router, const Entry& entry, Slot slot, b
   if (may_wait && entry.waits_for_kernel()) return "held back: the kernel has not taken the route";
   if (may_wait && entry.held_for() != HeldFor::nothing && (!is_sent || entry.is_owed_to(slot)))
     return hold_reason(router, entry);
+  if (waits_for_wave) return wave_reason(router);
   if (!is_sent || entry.is_owed_to(slot)) return "about to be sent";
   std::string reason = "sent with path";
   for (const Asn asn : owed.attributes->path) reason += fmt::format(" {}", std::to_underlying(asn));
