@@ -46,7 +46,8 @@ TEST_F(ExplainInAWave, NamesTheBusyNeighborsUntilTheyAreDone) {
 }
 
 TEST_F(ExplainInAWave, SaysThatAWithdrawalWaitsToo) {
-  const auto replaced = update_body({.path = {Asn{1}, Asn{3}}, .next_hop = Address::ipv4(1)}, {numbered(0)});
+  const auto replaced =
+      update_body({.path = {Asn{1}, Asn{3}}, .next_hop = Address::ipv4(1)}, {numbered(0)});
   first.say(marker_record(last_stage));
   advance(5s);
   first.say(marker_record(0));

@@ -197,8 +197,8 @@ std::string wave_reason(const Router& router) {
     if (order.is_busy(neighbor->slot()) && !order.has_given_up_on(neighbor->slot()))
       busy.push_back(neighbor->config().name);
   }
-  return fmt::format("held back by a wave{}{}", busy.empty() ? "" : "; still busy: ",
-                     fmt::join(busy, ", "));
+  return fmt::format("held back by a wave{}{}",
+                     busy.empty() ? "" : "; still busy: ", fmt::join(busy, ", "));
 }
 
 std::string export_reason(const Router& router, const Entry& entry, Slot slot, bool is_sent) {
