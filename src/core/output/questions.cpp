@@ -223,6 +223,8 @@ Instant Questions::ask(OfferNumber number, Path& path, Instant now, Duration tim
   Neighbor& neighbor = neighbor_at(table_.offers.source_of(id));
   if (!neighbor.takes_examples) path.example.reset();  // the number has gone to another source
   const bool can_ask = path.example || has_number(id);
+  // Only a question that was sent can be answered, so a timer gives way to one.
+  if (can_ask && !path.is_sent) path.asked_at = never;
   const auto end = [&] {
     return can_ask && !neighbor.is_mute ? end_of_wait(path.asked_at, neighbor.last_sign, patience)
                                         : path.asked_at + timer;
@@ -238,6 +240,7 @@ Instant Questions::ask(OfferNumber number, Path& path, Instant now, Duration tim
   path.asked_at = never;
   if (path.askers.empty() && now < path.ask_at) return path.ask_at;
   path.asked_at = now;
+  path.is_sent = can_ask;
   if (can_ask) send_question(id, path);
   return end();
 }

@@ -85,6 +85,7 @@ class Questions {
     Instant barred_at;
     Instant first_look = Instant::min();  // in a lull
     Instant wakes_at = never;
+    bool is_sent = false;      // at `asked_at`. If not, a timer stands in for the answer
     bool is_answered = false;  // since it was last attended to
     OfferId heir = OfferId::none;
     std::unique_ptr<RouteExample> example;  // set if it is to be asked about by that

@@ -111,6 +111,21 @@ TEST_F(RouteQuestions, AnAnswerFollowsTheReplacementOfARouteThatWasLostBeforeThe
   EXPECT_EQ(answers_read(), 1);
 }
 
+// The first question names a prefix that has left the route, and so is no example to ask by.
+TEST_F(RouteQuestions, AQuestionIsPassedOnThoughATimerStandsInForAnEarlierOne) {
+  first.say(update_body(via(1, elsewhere), {numbered(1)}), MessageType::update);
+  advance(5s);
+  withdraws(first);
+  third.say(ask_route_record(5, four_ases, first_prefix()));
+  advance(50ms);
+  answers(second);
+  ASSERT_EQ(first.records_read[ask_route], 0);
+
+  third.say(ask_route_record(6, four_ases, Body{24, 10, 0, 1}));
+  answers(first);
+  EXPECT_EQ(answers_read(), 2);
+}
+
 TEST_F(RouteQuestions, AFloodOfQuestionsIsPassedOnOnceAndFewAreKept) {
   for (std::uint16_t serial = 0; serial < 5000; ++serial)
     third.say(ask_route_record(serial, four_ases, first_prefix()));
