@@ -144,8 +144,11 @@ def test_a_lost_table_is_one_entry_and_a_small_history_admits_its_gaps(network: 
     kestrel.settings["history_kib"] = 16
     kestrel.reload()
     carrier.connect(kestrel)
-    carrier.send((carrier.announcement([B]) + carrier.announcement([B], [64501, 7])) * 2000)
-    wait_equal(lambda: story(kestrel, A)[0], ("", "forgotten"))
+    # Updates that arrive together make only one change. So many changes fill more than 16 KiB.
+    for origin in range(107, 6, -1):
+        carrier.announce(B, path=[64501, origin])
+        wait_equal(lambda: kestrel.routes().get(B), (64501, origin))
+    assert story(kestrel, A)[0] == ("", "forgotten")
     kestrel.wait_settled()
     own = kestrel.query("show", "route", A)[0]
     assert "changed_ns" not in own and own["unchanged_since_ns"] > 0

@@ -37,6 +37,12 @@ bool is_all_in_flight(const tcp_info& info) {
   return info.tcpi_unacked > 0 && info.tcpi_notsent_bytes == 0;
 }
 
+bool would_all_leave(const tcp_info& info, std::size_t bytes) {
+  const std::size_t segment = info.tcpi_snd_mss;
+  const std::size_t room = std::min<std::size_t>(info.tcpi_snd_wnd, info.tcpi_snd_cwnd * segment);
+  return info.tcpi_notsent_bytes == 0 && info.tcpi_unacked * segment + bytes <= room;
+}
+
 bool is_backing_off(const tcp_info& info) {
   return info.tcpi_retransmits > 0 || info.tcpi_backoff > 0;
 }
@@ -93,9 +99,21 @@ Instant BackOff::look(int socket, std::uint64_t written, Instant now) {
 }
 
 // A quiet session pays nothing: if its keepalive is lost, probes soon follow.
+bool BackOff::is_concerned_by(std::size_t bytes) const {
+  return may_hasten_ && (is_hastened_ || (bytes != 0 && bytes != header_size));
+}
+
+// A signal that stops us during a write takes effect as that returns, too late to lower the limit.
+void BackOff::expect_write(int socket, std::size_t bytes) {
+  if (!is_hastened_ && is_concerned_by(bytes))
+    hasten(socket, would_all_leave(info_of(socket), bytes));
+}
+
 void BackOff::note_write(int socket, std::size_t bytes) {
-  if (!may_hasten_ || (!is_hastened_ && (bytes == 0 || bytes == header_size))) return;
-  const bool is_safe = is_all_in_flight(info_of(socket));
+  if (is_concerned_by(bytes)) hasten(socket, is_all_in_flight(info_of(socket)));
+}
+
+void BackOff::hasten(int socket, bool is_safe) {
   if (is_hastened_.exchange(is_safe) == is_safe) return;
   set_patient(socket, is_safe);
   limit_back_off(socket, is_safe ? least_resting_limit : resting_limit_);

@@ -32,7 +32,8 @@ class BackOff {
 
   // `written` is the socket's bytes_written(), or more. Returns when to look again.
   Instant look(int socket, std::uint64_t written, Instant now);
-  // For the thread that has just written so many bytes.
+  // For the thread that is about to write so many bytes, and has just done so.
+  void expect_write(int socket, std::size_t bytes);
   void note_write(int socket, std::size_t bytes);
   // Whether the link was cut after `heard`, and may be back with the neighbor's TCP yet to resend.
   // Any thread may ask, here and below.
@@ -43,6 +44,8 @@ class BackOff {
  private:
   static constexpr Milliseconds usual_limit{1000};
 
+  [[nodiscard]] bool is_concerned_by(std::size_t bytes) const;
+  void hasten(int socket, bool is_safe);
   [[nodiscard]] Milliseconds limit_for(const tcp_info& info) const;
   void time_linear_timeouts(int socket, const tcp_info& info);
   void probe_window(int socket, const tcp_info& info, Instant now);

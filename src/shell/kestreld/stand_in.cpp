@@ -68,9 +68,11 @@ ssize_t StandIn::Line::send(Bytes bytes) {
     line.in_call = bytes.subspan(gone);
     line.copy_in_call = &buffer;
     lock.unlock();
+    line.back_off.expect_write(line.socket, piece.size());
     const ssize_t sent = ::send(line.socket, piece.data(), piece.size(), MSG_NOSIGNAL);
     const int error = errno;
     const std::size_t taken = std::max<ssize_t>(sent, 0);
+    line.back_off.note_write(line.socket, taken);
     gone += taken;
     lock.lock();
     const bool was_revoked = line.in_call.empty();

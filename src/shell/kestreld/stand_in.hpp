@@ -59,7 +59,7 @@ class StandIn {
     ssize_t send(Bytes bytes);
     // Ends the cover. Returns how many of the bytes that send() has not taken have gone anyway.
     std::size_t end_cover();
-    [[nodiscard]] BackOff& back_off() const { return state_->back_off; }
+    [[nodiscard]] const BackOff& back_off() const { return state_->back_off; }
 
    private:
     StandIn& stand_in_;

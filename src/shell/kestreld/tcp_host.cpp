@@ -108,7 +108,6 @@ std::size_t TcpHost::write(ConnectionId connection, Bytes bytes) {
                      : send(socket.descriptor.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (sent < 0 && errno != EAGAIN && socket.write_error == 0) socket.write_error = errno;
   const std::size_t written = sent < 0 ? 0 : sent;
-  if (socket.covered) socket.covered->back_off().note_write(socket.descriptor.get(), written);
   if (written < bytes.size()) socket.watch->set_events(EPOLLIN | EPOLLOUT);
   if (written == bytes.size()) cover_if_due(socket);
   return written;

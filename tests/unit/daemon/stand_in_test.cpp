@@ -9,6 +9,7 @@
 
 #include "core/base/buffer.hpp"
 #include "core/wire/message.hpp"
+#include "core/wire/update_encoder.hpp"
 #include "shell/io/main_thread.hpp"
 #include "unit/daemon/tcp_pair.hpp"
 
@@ -70,6 +71,23 @@ struct AStandIn : testing::Test, TcpPair {
     spin_until([&] { return updates_heard().size() >= all.size(); }, 30s);
     EXPECT_TRUE(std::ranges::equal(updates_heard().bytes(), all));
   }
+  // The arrival of the bytes raises a signal, whose handler runs before send(2) returns.
+  std::size_t send_and_interrupt(StandIn::Line& line, Bytes bytes, std::function<void()> handler) {
+    static std::function<void()> on_arrival;
+    on_arrival = std::move(handler);
+    std::ignore = std::signal(SIGIO, [](int) {
+      const int saved = errno;
+      if (on_arrival) std::exchange(on_arrival, {})();
+      errno = saved;
+    });
+    const f_owner_ex owner{F_OWNER_TID, gettid()};
+    fcntl(theirs.get(), F_SETOWN_EX, &owner);
+    fcntl(theirs.get(), F_SETFL, O_NONBLOCK | O_ASYNC);
+    const std::size_t sent = line.send(bytes);
+    spin_until([] { return !on_arrival; }, 30s);
+    fcntl(theirs.get(), F_SETFL, O_NONBLOCK);
+    return sent;
+  }
 
   std::size_t keepalives_heard = 0;
   Buffer keepalive;
@@ -114,25 +132,36 @@ TEST_F(AStandIn, SaysWhatItHasSentOfTheLastBytes) {
   EXPECT_EQ(sent + line.end_cover(), updates_heard().size());
 }
 
-// The arrival of the bytes raises a signal, whose handler runs before send(2) returns.
 TEST_F(AStandIn, CoversAThreadThatStallsAsItsWriteReturns) {
-  static std::function<void()> on_arrival;
-  on_arrival = [this] { stall_until_keepalive(); };
   const Buffer updates = flood();
   StandIn::Line line{for_the_starved, ours.get(), 2s};
-  std::ignore = std::signal(SIGIO, [](int) {
-    const int saved = errno;
-    if (on_arrival) std::exchange(on_arrival, {})();
-    errno = saved;
-  });
-  const f_owner_ex owner{F_OWNER_TID, gettid()};
-  fcntl(theirs.get(), F_SETOWN_EX, &owner);
-  fcntl(theirs.get(), F_SETFL, O_NONBLOCK | O_ASYNC);
-  const std::size_t sent = line.send(updates.bytes());
-  spin_until([] { return !on_arrival; }, 30s);
-  fcntl(theirs.get(), F_SETFL, O_NONBLOCK);
+  const std::size_t sent =
+      send_and_interrupt(line, updates.bytes(), [this] { stall_until_keepalive(); });
   EXPECT_GT(keepalives_heard, 0);
   expect_the_rest_to_arrive(line, updates.bytes(), sent);
+}
+
+// A daemon that is stopped at that moment must not leave Linux to resend at leisure.
+TEST_F(AStandIn, LowersTheLimitOnResendingBeforeAWriteReturns) {
+  if (!limit_back_off(ours.get(), 1s)) GTEST_SKIP() << "this needs Linux 6.15";
+  const auto limit = [this] {
+    constexpr int tcp_rto_max_ms = 44;
+    int value = 0;
+    socklen_t size = sizeof(value);
+    getsockopt(ours.get(), IPPROTO_TCP, tcp_rto_max_ms, &value, &size);
+    return Milliseconds{value};
+  };
+  StandIn::Line line{stand_in, ours.get(), 270s};
+  line.send(keepalive.bytes());
+  spin_until([&] { return limit() == 30s; }, 30s);
+  ASSERT_EQ(limit(), 30s);
+  { const StandIn::Line waits_for_that_look_to_end{stand_in, theirs.get(), 270s}; }
+
+  Buffer update;
+  encode_end_of_rib(Family::ipv4, update);
+  Milliseconds at_the_return{};
+  send_and_interrupt(line, update.bytes(), [&] { at_the_return = limit(); });
+  EXPECT_EQ(at_the_return, 1800ms);
 }
 
 TEST_F(AStandIn, DoesNotHideAThreadThatIsBlocked) {
