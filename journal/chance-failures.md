@@ -67,3 +67,12 @@ The set-up waited only for `settled`, which a border without that session can be
 `test_writing_out_the_standard_port_keeps_bfd_up_beside_our_own` failed a run of CI on a874a50b. One packet arrived 85 ms after the second reload, and then none for 0.9 s, while both daemons answered commands.
 It passed over 500 runs under load on that code, and as many on 350067ea. Two models read the path of that reload, and found nothing that stops the sending. The machine is virtual and loses time to its host, which would explain it, but nothing recorded a stall then.
 So the cause is not known. The test is unchanged and unmarked.
+
+## Four tests to a core
+
+To save time, CI ran four system tests to a core, and three under the sanitizers. About five such runs brought three failures. Two were the daemon's: [1032](bugs/1032-few-losses-wait-on-a-busy-host.md) and [1033](bugs/1033-paused-as-a-write-returns.md).
+
+The third was `test_a_lost_table_is_one_entry_and_a_small_history_admits_its_gaps`. It sent 4,000 updates of one prefix to overfill the history, but a prefix is decided once a turn, so they made three changes.
+It had passed only because the earlier table's entries fell in the same second, and a pause of 1.2 s made it fail. It now makes 101 changes, and waits for each.
+
+The system tests now get 24 cores, with two and a half to each, and two under the sanitizers. That costs about two minutes.

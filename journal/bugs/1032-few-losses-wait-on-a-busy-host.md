@@ -1,16 +1,16 @@
-# On a busy host, a few dead routes can still wait behind a backlog (1032)
+# On a busy host, a few dead routes waited behind a backlog (1032)
 
-**Open.** It is no regression, and its cause is not known.
+**Found by:** a run of CI on 2df59e4f, in the sanitized `control` case of `test_few_losses_join_a_backlog_of_few_rows.py`. It was no regression: with 120 sanitized copies on 32 cores, e0211dd8 failed 9 of 60.
 
-**Found by:** a run of CI on 2df59e4f, in the sanitized `control` case of `test_few_losses_join_a_backlog_of_few_rows.py`. Other tests were running on the same cores at that moment.
+**How it showed:** A source withdraws 100,000 routes, and 3 s later 400 others. A reader of 16 kB/s was usually rid of the 400 after 11 s, but sometimes still held 100 at the deadline of 14 s.
 
-**How it shows:** A source withdraws 100,000 routes, and 3 s later 400 others. A reader of 16 kB/s is usually rid of the 400 after 11 s. In that run it still held 117 at the deadline of 14 s, which breaks promise 2.
+**Cause:** The order of the reader's messages gave it away: 600 of the backlog, 136 of the few, a whole round of the backlog, and the other 264. A slow daemon reads the large withdrawal in several turns.
+Its last piece, of 600 rows, then was a [batch](749-few-losses-join-a-backlog-of-few-rows.md) of its own. The 400 were joined to that, and together they no longer fitted one round.
 
-| copies at once on 32 cores | e0211dd8's daemon | 2df59e4f |
-| --- | --- | --- |
-| 120, all sanitized | 9 of 60 failed | 6 of 60 |
-| 48, with 24 more sanitized ones starting | 0 of 16 plain | 0 of 16 plain, and 1 of 40 sanitized |
+**Fix:** A source's newest batch, if one round can carry it, is not joined until the next batch ends. That makes at most one more batch for each source.
 
-In all nine failures of the old daemon, the reader held exactly 264 routes after 11 s. So a part of the 400 seems to pass, and the rest to wait with the backlog. [Bug 749](749-few-losses-join-a-backlog-of-few-rows.md) has the rule for batches.
+**Test:** `ASlowRepair.SendsAFewLostRoutesInTheNextRoundThoughABacklogEndedInASmallPiece` failed before. With 14 sanitized copies of the system test on three cores, the 400 were split in 3 of 42 runs before, and in none of 84 after.
 
-**Test:** That case is unchanged and unmarked, so it can fail again on a busy machine.
+**Options not built:** Smaller rounds for slow readers would shorten the wait for a turn, but the joined batch would still get only half of the bytes. Never joining two batches that each fit a round leaves their number unbounded.
+
+**What remains:** If the daemon stands still from before the first withdrawal until after the second, it reads both in one turn. They are then one batch, which goes as fast as the neighbor reads.

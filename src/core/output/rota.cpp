@@ -1,6 +1,7 @@
 #include "core/output/rota.hpp"
 
 #include "core/output/batches.hpp"
+#include "core/output/catalog_writer.hpp"
 
 namespace kestrel {
 namespace {
@@ -29,18 +30,22 @@ void Rota::Batch::absorb(Batch& other) {
   lane->absorb(*other.lane);
 }
 
-// One that is larger than all before it has no claim to pass any of them.
+// One that is larger than all before it has no claim to pass any of them. One that a single round
+// can carry is joined only when the next ends, since a second round would follow the backlog's.
 void Rota::Entry::end_batch() {
   if (batches.size() < 2) return;
+  Batch& newest = batches.back();
+  const std::uint64_t kept_apart = newest.size <= bytes_in_a_round ? newest.number : ~0ULL;
   Batch& largest = *std::ranges::max_element(batches.begin(), batches.end() - 1, {}, &Batch::size);
-  if (batches.back().size > largest.size) {
-    largest.size += batches.back().size;
-    largest.absorb(batches.back());
+  if (newest.size > largest.size) {
+    largest.size += newest.size;
+    largest.absorb(newest);
     batches.pop_back();
   }
   // How many rows will share an UPDATE is not known, so either measure may be the truer.
-  join_comparable(batches, [](const Batch& one, const Batch& other) {
-    return std::max(one.rows, other.rows) < batch_ratio * std::min(one.rows, other.rows);
+  join_comparable(batches, [=](const Batch& one, const Batch& other) {
+    return one.number != kept_apart && other.number != kept_apart &&
+           std::max(one.rows, other.rows) < batch_ratio * std::min(one.rows, other.rows);
   });
 }
 

@@ -155,7 +155,9 @@ TEST_F(AStandIn, LowersTheLimitOnResendingBeforeAWriteReturns) {
   line.send(keepalive.bytes());
   spin_until([&] { return limit() == 30s; }, 30s);
   ASSERT_EQ(limit(), 30s);
-  { const StandIn::Line waits_for_that_look_to_end{stand_in, theirs.get(), 270s}; }
+  {
+    const StandIn::Line waits_for_that_look_to_end{stand_in, theirs.get(), 270s};
+  }
 
   Buffer update;
   encode_end_of_rib(Family::ipv4, update);

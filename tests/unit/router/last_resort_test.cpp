@@ -178,6 +178,31 @@ TEST_F(ASlowRepair, PutsLostRoutesFirstThoughTheSocketFillsOnlyAfterTheirLoss) {
   EXPECT_EQ(held_via(1), few);
 }
 
+TEST_F(ASlowRepair, SendsAFewLostRoutesInTheNextRoundThoughABacklogEndedInASmallPiece) {
+  constexpr std::uint32_t few = 400;
+  constexpr std::uint32_t piece = 1500;
+  start(false);
+  lose(2);
+  lose(4);
+  work_for(2s);
+  script.line(lines[3]).room = 0;
+  std::uint32_t index = 0;
+  for (const std::uint32_t end : {count - few - piece, count - few, count}) {
+    Buffer nlri;
+    for (; index < end; ++index) encode(prefix_at(index), nlri);
+    Buffer input;
+    encode_withdrawals({Family::ipv4, nlri.bytes()}, input);
+    script.send(lines[0], input.bytes());
+    work_for(2s);
+  }
+  script.line(lines[3]).room = 2 * bytes_in_a_round;  // one round is in its buffer already
+  script.router.writable(lines[3], script.now);
+  work_for(1s);
+  EXPECT_GT(held_via(0), count / 2);
+  for (index = count - few; index < count; ++index)
+    ASSERT_EQ(told.routes().at(prefix_at(index)).path.at(1), Asn{2}) << index;
+}
+
 TEST_F(ASlowRepair, NeedsNoWithdrawalOfRoutesThatGoByName) {
   start_by_name();
   lose(2);
