@@ -1,6 +1,6 @@
 # A crowded heal ends with a longer hold (1031)
 
-**Open.** It is a regression against e0211dd8, and it has no test yet.
+**Fixed.** It was a regression against e0211dd8.
 
 **Found by:** a comparison among 2,400 daemons on 32 quiet cores, with [the usual mesh](../where-the-time-goes.md), `--seed 8101 --cut partition --brief --rounds 3`.
 
@@ -16,5 +16,17 @@
 **A wrong guess.** A route stays for 1.4 s if its backup is a colleague's and can be asked about, and for 0.7 s otherwise. [Questions by example](../asking-about-loose-routes.md) moved the routes outside catalogs into the first kind, which fitted the factor of two.
 [A patch](../experiments/questions-lengthen-no-stay.patch) gives those stays their old length, and has a test. It left the heals as they were, so it was not kept. The partitions' worst tail was 0.62 s with it and 1.43 s without, but their median tail was longer.
 
-**What to try next:** `patience` in `questions.cpp` is 1.45 s, which fits as well. So an ASK_ROUTE may go unanswered, or its answer may be barred for that long, when a session has just returned. Log the questions that run out in a heal.
-It is also not shown that the questions are the cause at all. Running the mesh with that feature's bit turned off would settle it.
+**Cause:** A router waited for the answer to a question that it had never sent. If a neighbor asks about a route for which we have neither a number nor an example prefix, a timer of 0.1 s stands in for our own question.
+If a second neighbor then supplied an example, the wait became that for a real question, but none went out. Every other answer from the source prolonged it, so it ran out 1.45 s after the heal's last activity, and held up all who had asked.
+A log of the waits that ran out showed two to four such questions, all by example, at the end of each slow heal.
+
+**Fix:** A path records whether its question was sent, and a timer gives way to a question as soon as one is possible.
+
+| the same mesh, with that log | time from 90% to the last router in each heal, s |
+| --- | --- |
+| 3a5d69de | 0.44, 1.70, 1.48 |
+| with the fix | 0.08, 0.09, 0.10, 0.09, 0.14, 0.14 |
+
+The heals took 3.6 to 7.7 s with the fix, against 6.7 to 9.8. The two rows ran on different machines of one kind, and not in turn.
+
+**Test:** `RouteQuestions.AQuestionIsPassedOnThoughATimerStandsInForAnEarlierOne`.
