@@ -1,60 +1,44 @@
 # Ordered repair: one wave
 
-**State: built, tested in the simulator, and not ready to land.** The code is a patch in `experiments/`. It halves the messages of a crowded cold start or heal, or does better, but it misses three requirements:
-
-1. **On an overloaded core it breaks promise 2 more often** than the daemon without it, and partitions send more prefixes.
-2. **An idle mesh gets more than a tenth slower** in several events, and by up to 71%. No threshold of size cured that.
-3. **A long cold start does not stay wholly ordered** under a bound of 2 s that a liar cannot stretch. On a badly overloaded host the order fell apart.
-
-The first is a fault. The others look like conflicts between requirements, and need a decision. [What is left](#what-is-left-before-it-can-land) begins with all three.
-
 ## The problem
 
 On crowded hosts, routers announce up to four times what they must, in thousands of tiny turns. A prototype showed that a router can wait until all who come before it are done, and then announce once.
 But it waited up to 50 s for any neighbor, stopped unrelated changes, used global state, and made idle meshes up to 2.7 times as slow.
 
+A first full version, called *the first form* below, bounded each wait by 2 s. It broke promise 2 under overload more often than no order, slowed idle meshes by up to 71%, and fell apart in any wave longer than a few seconds.
+
 ## The design
 
-`docs/order.md` in the patch has the six stages, and `docs/catalogs.md` the record.
+`docs/order.md` has the six stages, and `docs/catalogs.md` the record.
 
 | part | where | job |
 | --- | --- | --- |
 | `Order` | `core/order/order.*` | which stages are closed, how long to wait, and what each neighbor is told. It knows no route |
 | `Gates` | `core/order/gates.*` | which rows are lone, which start a wave, and at which stage each waits |
-| the glue | `core/output/{marker_writer,outbox_order,exporter_order}.*` | markers round each round; one call in `rule_on`; holds and answers |
+| the glue | `core/output/{marker_writer,outbox_order,exporter_order}.*` | markers round each round; one call in `rule_on`; stopped answers and withdrawals |
 | MARKER | record 19, feature bit 4 of the `KRFT` capability | stage, hops and flags, in 4 bytes. The catalog capability stays at version 3 |
-| the checks | `tests/sim/model/monitor_order.cpp`, `tests/sim/stories/order_test.cpp`, `tests/unit/order` | |
+| the checks | `tests/sim/model/monitor_order.cpp`, `tests/sim/stories/order_test.cpp`, `tests/unit/order`, `tests/system/catalogs/test_waves.py` | |
 | the instrument | `kestrel-sim waves` | real routers on modelled cores, in virtual time |
 
-A router's whole state in a wave is one number, the first stage that is closed. A marker carries that number, rounded to what matters to its receiver. The prototype's slices are gone.
+A router's whole state in a wave is one number, the first stage that is closed. A marker carries that number, rounded to what matters to its receiver.
 
 **What starts a wave.** More than 2,048 rows change within about a second, or a table of that many rows is sent. A router's first table to a neighbor needs only 257 prefixes.
-The router where a wave begins waits until 30 ms have passed without such a change. No other router waits for a timer.
+If a neighbor is a round trip of 1 ms or more away, such changes must also have kept coming for 100 round trips. The router where a wave begins waits until 30 ms and three round trips have passed without one, and 0.5 s at most.
 
 **What passes.** An event of up to 16 rows is *lone*, up to 64 rows a second. Inside a wave the sender marks its lone routes, since a wave also arrives in small pieces. NAME records pass too.
 
-**How long a router waits.** It has 1 s of *patience* for each neighbor. That runs down only when no *other* neighbor has sent anything of a wave for 0.9 s. It returns at a quarter of that rate while the neighbor is done, and a new session does not restore it.
-There are no heartbeats. A neighbor that has used up its patience is still waited for while others deliver.
+**How long a router waits.** It has 1 s of *patience* for each neighbor. That runs down only when no *other* neighbor has sent routes of a wave, and the neighbor itself no report, for 0.9 s.
+A router *reports* to those who wait for it when a neighbor that it awaits sends routes or a report, at most twice a second. So reports have no timer, and stop when the wave does. A report restores the patience, for 40 s in all.
 
 **Who has no part.** Sessions without the feature, siblings and route servers are never waited for. A router with reflector clients, or that sends further paths, *abstains* and says so. Backups from all these are held as before, and so are those of a neighbor on which we have given up.
 All recipients wait behind our gates, though, whatever their make.
 
-### Invariants
-
-- The order only delays. Whatever neighbors say, each recipient ends with what the rule of output gives it.
-- A stage closes when a marker is read, and opens only when all input is decided.
-- "Done" follows the last route. It waits for the table, woken rows, holds and stays that are not lone, the kernel, and that neighbor's replies to names.
-- Whoever was told "busy" is owed "done", even across an upgrade. The handover carries both last markers and the patience spent.
-- Nothing that a neighbor says or sends prolongs the wait for that neighbor.
-- A deadline passes every gate. The routes of a failed link of our own pass after 4 s.
-- An ANSWER about a named path that a stopped row has left is barred, as it is for a hold.
-- A marker that has crossed 64 ASes counts as "done", so a wave dies in a cycle of providers.
+`src/core/order/README.md` has the invariants.
 
 ## How it was measured
 
-All hosts were very busy, so **trust the counts**. Equal real runs differed by up to 1.9 times in processor time. Real runs are single, and none had quiet cores.
+The machine was very busy with compilers, so **trust the counts**. Equal real runs differed by up to 1.9 times in processor time, and most figures are single runs.
 *Messages* are UPDATEs and route records. *Prefixes* are those announced or withdrawn on sessions, and *the fewest* is the difference between the two stable states. Measured prefixes include any churn.
-*Unordered* is the same program with sizes that nothing reaches, unless it says otherwise.
 
 | mesh | `kestrel-lab generate`, with `--set-size 6.5 --ipv6 0.2` |
 | --- | --- |
@@ -65,45 +49,66 @@ All hosts were very busy, so **trust the counts**. Equal real runs differed by u
 
 The simulator's cores are plain queues, which batch input as well as the daemon's yield does at its best. So it shows no trickle, and its processor time shows no gain from the order. Use it for idle meshes and for counts of messages.
 
-## The patch as it stands
+@@NOW@@
+## Decisions
 
-**Crowded.** 200 real daemons on one core, which other work shared. The meshes are as above, but with `--routers 200 --seed 58`, and `--members 64` in the chain. Cells give the daemon without the patch, and then with it.
-The chain ran twice each way, in turn. The dense mesh ran once, before the last small change. Turns were not counted here.
+The crowded runs here are the filtering chain with `--routers 200 --members 64 --seed 58`, on one core. Cells are seconds / millions of messages.
 
-| | seconds | processor seconds | messages, millions | prefixes, against the fewest | harm, router-seconds |
+### Promise 2 under overload
+
+The first form had 8 to 15 late withdrawals in each of four runs, and the daemon without order 0 to 2.
+A router that has lost its link to a network may hold, or fall back on, a colleague's route through that same network. To its neighbors both look alike. When the colleague withdrew that route, it got a whole new deadline of 12.5 s, and spent that behind a gate.
+
+Both kinds of route now pass 5 s after the failed link was last heard. That was the only change aimed at it, and no run since has had a late withdrawal, with or without bounds on the waits. I inferred the cause from the lab's rule and the code, and did not follow one late route through a trace.
+A limit of 7 s gave the same counts. Rule 6's pauses stay off in a wave.
+
+### When a wave begins
+
+| rule | crowded: cold start | partition | heal | harm, router-seconds | idle chain's partition, s |
 | --- | --- | --- | --- | --- | --- |
-| filtering chain: cold start | 39 → 26–30 | 37–38 → 25–29 | 9.6–12.5 → 4.0 | | |
-| partition | 24–28 → 23–30 | 22–25 → 22–28 | 2.8–2.9 → 2.9–3.3 | 1.8 → **2.1** | 65–75 → 12–18 |
-| heal | 37–46 → 21–29 | 36–45 → 20–28 | 9.1–9.3 → 3.9–4.1 | 2.4 → 1.35 | |
-| dense: cold start | 21 → 24 | 21 → 23 | 0.87 → 0.38 | | |
-| partition | 10 → 11 | 10 → 10 | 0.88 → 0.77 | 1.6 → **2.1** | 2.9 → 0.2 |
-| heal | 10 → 9 | 9 → 8 | 0.71 → 0.34 | 2.3 → 1.16 | |
+| no order | 38 / 12.2 | 21 / 3.1 | 34 / 9.3 | 66 | 2.03, 2.19 |
+| at once, by size (the first form) | 25 / 3.9 | 18–27 / 3.0 | 22 / 4.0 | 10–12 | 2.02 against 2.11; but cold starts and heals 65% slower |
+| after large changes have lasted 1 s, two runs | 30–34 / 7.0–9.9 | 23–29 / 2.8–3.8 | 26–28 / 6.0–6.4 | 50–70 | 2.61, 2.48 |
+| the same, with 256 rows as large | 36 / 5.8 | 24 / 2.9 | 23 / 4.7 | 41 | 2.57, 2.55 |
+| **after 100 round trips, and at once below 1 ms** | 22 / 3.6 | 14 / 2.0 | 15 / 3.4 | 22 | 2.03, 2.19 |
 
-**The lab found 2 and 0 late withdrawals in the chain without the patch, and 9 and 13 with it,** some 20 s after the loss. Every table was right, and no session was reset. The cause was not traced. The suspects are that a wave turns off the pauses of output's rule 6, and the missing rule for colleagues' routes.
-The last small change was to hold a backup as usual if we have given up on its source. The one run before it took 49 s for the partition, and had 60 late withdrawals.
+A fixed second was the worst of both: it lost half of the gain, and an idle repair that was nearly over then met a wave. Those rows also had the fault in the hops that is described below, which overstates their loss on crowded hosts but not on idle ones.
 
-**Idle.** The simulator with 10 ms links and a core for each router. Cells are seconds until clean, unordered and then ordered, as the mean of two seeds. Bold ones miss the tenth. Returns vary by about 0.2 s with the redials.
+What an order costs is round trips, so the time to hold back is counted in those, as in renting skis until they have cost their price. TCP's least round trip does not depend on the host's load.
+The price is that a crowded mesh with 10 ms links is unordered for its first 2 s. And a router whose neighbors are all near starts waves at once, which its distant relations then join.
 
-| | cold start | small cut | its return | carrier's cut | its return | partition | heal |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| tiered | 0.76 → 0.82 | 1.11 → 1.03 | 1.60 → 1.70 | 0.93 → 0.96 | 1.89 → 1.88 | **1.11 → 1.24** | **1.74 → 1.99** |
-| dense | **0.55 → 0.94** | 1.02 → 1.01 | 1.68 → 1.66 | 0.94 → 0.97 | **1.58 → 1.96** | 1.95 → 1.26 | 3.05 → 1.91 |
-| chain | **1.33 → 2.20** | 1.73 → 1.75 | 1.67 → 1.33 | 1.11 → 1.20 | 1.85 → 1.90 | 2.11 → 2.02 | **1.53 → 2.50** |
+### Reports
 
-Idle partitions take a fifth to a ninth of the turns, and cold starts a quarter to three fifths.
-
-**An unrelated change** is one new prefix every 50 ms, in the idle tiered mesh, with `--probes`. Cells are its median and its slowest 1% in milliseconds, from one seed. In the cold start and the heal, some routers cannot be reached at first.
-
-| | cold start | carrier's cut | partition | heal |
+| rule | cold start | partition | heal | waits given up |
 | --- | --- | --- | --- | --- |
-| a core each, unordered | 30; 177 | 40; 70 | 40; 70 | 30; 123 |
-| ordered | 30; **557** | 40; 70 | 40; 70 | 30; **281** |
-| `--cores 2 --slowness 3`, unordered | 940; 2,807 | 249; 800 | 829; 1,705 | 848; 1,788 |
-| ordered | 433; **5,459** | 184; 678 | 314; 905 | 291; 1,046 |
+| no reports | 26 / 3.9 | 23 / 3.3 | 18 / 3.9 | 2,619 |
+| believed for 8 s, as WAIT is | 27 / 3.6 | 23 / 3.0 | 21 / 4.0 | 3,086 |
+| believed for 80 s, three runs | 22–27 / 3.4–3.7 | 12–15 / 2.0–2.1 | 15–20 / 3.1–3.4 | 15–52 |
+| no bound at all | 26 / 3.5 | 16 / 2.0 | 17 / 3.3 | 0 |
 
-## Options
+Trust that ends before the wave does is worth nothing, so it is 40 s, which leaves 20 of promise 3's minute. **A neighbor that forges reports can delay large changes by that much.** Lost routes still pass at their deadlines, and lone changes at once.
+One that is stuck, paused or slow, or that sends routes for ever, sends no report and costs at most 2 s as before.
 
-These ran on earlier forms of the patch, in which a wave began at 256 rows unless stated.
+At first a rising stage counted as progress too. In a cycle of providers each giving up then restored the others' patience, and a loss took 6.8 s. Routes that follow a giving up still do that, so a large wave in such a cycle can cost several times 2 s.
+
+### The partition's extra prefixes
+
+In the chain they came from waits given up, and from hops that were counted too high. Reports took them from 2.1–2.35 times the fewest to 1.77, against 1.81 without order.
+The dense mesh of 200 on one core still sends 1.96 times the fewest, against 1.6, although in fewer messages and turns. A wave there lasts longer than the 5 s after which failovers pass unchecked: without that limit it sent 1.79 to 1.83.
+Gathering for 1 s changed nothing, which speaks against late detection as the cause. The limit carries promise 2, so it stays. Among 2,400 daemons the ordered partition sends fewer prefixes, 1.30 against 1.35.
+
+### The gaps
+
+| gap | now |
+| --- | --- |
+| a lone new route passed stopped withdrawals, and could trip a prefix limit | if the recipient lacks room, its withdrawals pass first |
+| ANSWER_ROUTE passed a gate, as did answers about rows that had changed before the wave | the outbox keeps an answer while a stopped row has left its path, or may have, and sends WAIT meanwhile |
+| a route that the kernel refused kept its router from "done" | it counts as answered, since it is withdrawn |
+| own routes and customers' with NO_EXPORT waited for stage 3 | they go in stage 0. The monitor's new check of the stages between colleagues found that |
+
+## Options of the first form
+
+These ran on earlier forms, in which a wave began at 256 rows unless stated, and there were no reports.
 
 ### How to bound a wait
 
@@ -122,10 +127,7 @@ The filtering chain, with 400 real daemons on four cores. Cells are processor se
 The chosen rule took the messages from 40–43, 8.5–9.4 and 25–26 million to 6.1, 4.0 and 5.4, and the harm in the partition from 78–100 router-seconds to 13. It gave up 300 to 1,100 waits in each event.
 
 In the dense mesh, unordered against patience 1.4 s, the messages were 3.8 → 1.7, 3.1 → 2.2 and 2.1 → 1.05 million. The heal's prefixes were 2.35 → 1.22 times the fewest.
-**But the partition's prefixes rose, from 1.34 to 1.58 times the fewest,** and a wait without bound did no better. The likely cause is that a wave ends before the last link is found cut, and so announces dead backups that a question would have caught. That was not traced.
-
-**Why no rule can be both strict and always ordered.** A neighbor that waits for a long chain behind it sends exactly what a neighbor sends that is never done. WAIT believes such a neighbor for 8 s. With 2 s, only evidence from others can extend a wait, and a router far ahead of the wave has none.
-Heartbeats that report progress further up would tell a stuck neighbor from an honest one, but not a forging one. Believing a report only when two ASes make it would stop one forger, at the cost of a steady flood. Neither was built.
+But the partition's prefixes rose, from 1.34 to 1.58 times the fewest, and a wait without bound did no better.
 
 **What the bound does not cover.** It holds at each router. While other neighbors deliver, a liar is waited for too. So one that is adjacent to several routers on a path may cost up to 0.9 s at each, and two that send large changes keep each other's gate closed until a deadline. A story shows the second.
 
@@ -169,9 +171,6 @@ The simulator with 10 ms links and a core for each router. Cells are seconds unt
 
 A wave follows the longest chain of providers, at two or three links for each AS, where unordered news follows the best path. A change has the same size on idle hosts as on crowded ones, so a size that orders one orders the other.
 
-**The way out is a change's duration:** begin a wave only when large changes have kept coming for a second. Idle repairs are over by then. That depends on the hosts' load in effect, which the design rules out, so it is not in the patch.
-One trial applied it to changed rows but not to tables. It left all six idle cuts in the tiered mesh and the chain within 2% of unordered, or faster. It was not run on crowded hosts.
-
 ### Smaller choices
 
 | choice | result |
@@ -191,33 +190,16 @@ One trial applied it to changed rows but not to tables. It left all six idle cut
 - A recipient whose buffer was not empty at the start of a round missed its "busy", and no later turn made up for it.
 - "Done" could follow a first table while our own prefixes were still being originated. The check of "done" found that in the first 200 seeds.
 - Suspending merges while any neighbor was busy let a liar leak rows for ever. It now follows our own waiting.
+- I expected a duration of one second to satisfy both kinds of mesh. It satisfied neither.
+- One count of hops served both ways, so each report that came back down added to it. At 64 a marker counts as "done", and the order leaked: reports nearly doubled a cold start's messages. Each way now has its own count, and the limit is 250.
+- With 100 ms links, "done" came by a short way before "busy" by a longer one, and one loss made 2,400 waves on 84 sessions. Hence the three round trips of gathering.
+- Holding back all answers to a neighbor with stopped rows, and saying nothing, failed the monitor's check of questions.
 
-## What passes, and what was never run
+## What is left
 
-- The order's 18 unit tests and 40 stories pass, and so do the router's unit tests. One of those was changed: in `ALargeTableIsAskedAboutOnlyInPart` the backup's source now abstains, since a wave would replace the questions that it counts.
-- The stories show that one loss crosses each session in one wave, with no route between ASes outside it, and no question. A neighbor that is never done, paused, cut off or sends routes for ever costs at most 2 s. They also cover upgrades in a wave, a cycle of providers, a deadline, an unrelated change, and a planted early "done".
-- Three campaign seeds in four use tiny sizes, and liars falsify markers. No seed failed among 300 plain ones, 120 with features, 90 with a route server, 60 each with liars, overlaps and upgrades, 30 with upgrades and overlaps, 12 with MEDs, 11 with storms and 3 with reloads.
-  Those, the other stories and the linter ran before the last rebase. After it, 90 plain seeds and 30 with upgrades ran again. An earlier form failed `--meds` seed 45 with a wait of 8 s, which did not recur with other timing and was not traced.
-- **The monitor is less strict in one way.** While markers show a wave, it lets routes and withdrawals wait, for at most 2 s after a neighbor became busy or another delivered. Its deadlines are unchanged. That change still needs an independent check.
-- **Never run:** the system tests, the sanitizers, the fuzzers, the dissector's change, a quiet machine, more than 600 daemons, several machines, and real daemons beside e0211dd8, BIRD, `[fib]`, reflectors, route servers or siblings. No test has a neighbor that is slow to read while it is busy.
-
-## What is left before it can land
-
-1. **Keep promise 2 under overload.** Repeat the chain of 200 on one core. Try keeping rule 6's pauses at routers that have given up a wait, and the rule for colleagues' routes below.
-2. **Decide the idle requirement.** Either accept the cost in deep chains and cold starts, or let a wave begin by its duration, tables included, and measure that on crowded hosts.
-3. **Decide the bound.** Run the overloaded cold start unordered, bounded and unbounded, and then the 10,000. If bounded is much worse than unbounded, the choices are heartbeats with WAIT's 8 s for a forger, or pacing the routes of a neighbor on which we have given up.
-4. **Trace the partition's extra prefixes.** A flooded LOSS could keep the gates closed while a router probes its own links.
-5. Run all of CI, with the sanitizers and the system tests. Tests with two Kestrels and more than 256 prefixes now begin with a wave.
-6. Write system tests with real daemons: e0211dd8, BIRD, `[fib]`, a reflector, a route server, siblings, a slow reader, and `upgrade` from e0211dd8 and in a wave.
-7. Add a fuzz seed with markers, a test of the record's decoder and of the dissector, and a saved state with markers.
-8. Check "done" on routers that let lone changes pass, and the stages between colleagues. The monitor checks only the final "done", on routers that allow no lone change.
-9. Close these known gaps:
-   - An unrelated change of more than 16 rows waits at closed gates. So does a lone one at the next router, if it left late after a hold or the kernel.
-   - A lone new route can pass withdrawals that a gate has stopped, and so may trip a tight prefix limit. No campaign has shown it.
-   - ANSWER_ROUTE is not barred by a gate, so it may vouch for a route whose withdrawal is stopped.
-   - A cycle of providers is not detected. It costs a wave up to 2 s, and does not count as done at once.
-   - The prototype let a colleague's route through a network to which we had also lost a link pass after 4 s. That is not built, and a chain of 1,000 once missed promise 2 without it.
-   - A kernel that refuses a route for good keeps its router from saying "done", so neighbors stop waiting for it.
-   - `explain` does not say that a route waits for a wave, and no command or metric shows `waves()` or `give_ups()`.
-10. Measure what the patch costs one large router, and in standard BGP.
-11. Write the changelog. Then try deleting rule 6 and `crowding`, and slowing BFD behind closed gates.
+- The targets of the largest meshes are missed. Their cores are 90 to 99% busy, with no function above 2% of the filtering chain's profile, so what remains is work for each route and not waiting.
+- Output's rule 6, `crowding` and the holds stay. Standard BGP, distant links and neighbors that abstain have no wave, and rely on them. Removing them was not tried.
+- An unrelated change of more than 16 rows waits at closed gates. So does a lone one at the next router, if it left late after a hold or the kernel.
+- A cycle of providers is not detected.
+- The monitor takes the router's word for which changes are lone, and does not check that a report is true.
+- Never run: 10,000 daemons, several machines, and a crowded mesh with delayed links under today's rule.
