@@ -154,17 +154,21 @@ void Order::note_input(Slot slot, std::size_t bytes) {
   progress_[0] = {slot, now_};
 }
 
+bool Order::would_anyone_wait(Stage stage) const {
+  return std::ranges::any_of(parties_, [&](const Party& party) {
+    return party.is_up && party.has_place() && as_seen_by(party, stage) != done;
+  });
+}
+
 void Order::note_change(Change change) {
   if (change.rows == 0 || abstains_) return;
   if (changes_.add(change.rows, sizes_.large, now_) && gathering_ == done) return;
   if (!prolong_spell() && !is_in_wave_) return;
-  const auto would_wait = [&](const Party& party) {
-    return party.is_up && party.has_place() && as_seen_by(party, change.first) != done;
-  };
-  if (std::ranges::none_of(parties_, would_wait)) return;
+  if (!would_anyone_wait(change.first)) return;
   if (gathering_ == done) own_patience_.rest(now_ - std::exchange(gathered_at_, now_));
   gathering_ = std::min(gathering_, change.first);
-  gathering_until_ = now_ + std::min(time_to_gather + round_trips_to_gather * worst_round_trip_, between_reports);
+  gathering_until_ =
+      now_ + std::min(time_to_gather + round_trips_to_gather * worst_round_trip_, between_reports);
   has_losses_ |= change.has_losses;
   close(gathering_, gathering_);
 }
@@ -218,7 +222,7 @@ Instant Order::review_gathering() {
   if (gathering_ == done) return never;
   own_patience_.spend(now_ - std::exchange(gathered_at_, now_));
   const Instant end = std::min(gathering_until_, now_ + own_patience_.left());
-  if (now_ < end && !abstains_) return end;
+  if (now_ < end && !abstains_ && would_anyone_wait(gathering_)) return end;
   gathering_ = done;
   return never;
 }

@@ -181,6 +181,7 @@ class Order {
   void take_report(Party& party);
   void report_progress(Slot from);
   [[nodiscard]] bool prolong_spell();
+  [[nodiscard]] bool would_anyone_wait(Stage stage) const;
   Instant review_gathering();
   void review_debts();
   void close(Stage stage, Stage from_outside);

@@ -42,7 +42,9 @@ SlotMask Outbox::behind_gates() const {
 void Outbox::forget_open_gates() {
   if (stopped_.holders == 0 || waits_.is_behind()) return;
   const SlotMask waiting = behind_gates();
-  for (SlotMask* those : {&stopped_.holders, &stopped_.losers, &stopped_.passing, &stopped_.of_unknown_paths}) *those &= waiting;
+  for (SlotMask* those :
+       {&stopped_.holders, &stopped_.losers, &stopped_.passing, &stopped_.of_unknown_paths})
+    *those &= waiting;
   if (stopped_.losers == 0) stopped_.withdrawals = {};
   if (stopped_.holders == 0) stopped_.paths = {};
   release_answers(~waiting);

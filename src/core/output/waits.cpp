@@ -177,8 +177,10 @@ void Waits::limit_by_failures(RowId row, std::span<const Source* const> failures
       held != OfferId::none ? table_.source_of(held) : table_.sources[staleness_of(row).source];
   const bool is_colleagues = source.relationship == Relationship::internal;
   for (const Source* failed : failures) {
-    if (failed == &source || (is_colleagues && (held == OfferId::none || leaves_by(table_.offers[held], failed->asn))))
-      limit_by_doubt(row, second_of(std::max(failed->last_heard + longest_wave_after_a_failure, now_)));
+    if (failed == &source ||
+        (is_colleagues && (held == OfferId::none || leaves_by(table_.offers[held], failed->asn))))
+      limit_by_doubt(row,
+                     second_of(std::max(failed->last_heard + longest_wave_after_a_failure, now_)));
   }
 }
 

@@ -76,8 +76,8 @@ void Monitor::check_done(const LiveSession& session, std::uint8_t stage) const {
   }
 }
 
-// Until when routes may have waited for a wave. A neighbor gains time only by its reports, and by what
-// others deliver.
+// Until when routes may have waited for a wave. A neighbor gains time only by its reports, and by
+// what others deliver.
 Instant Monitor::end_of_gates() const {
   const Instant now = witness_.world.now();
   Duration round_trip{};

@@ -79,7 +79,7 @@ struct Transcript {
     bool replies_to_questions = false;
     std::optional<bool> is_busy;  // by its last marker
     bool has_report = false;
-    bool only_forgets = false;    // catalogs that have long been unused, which may be at any time
+    bool only_forgets = false;  // catalogs that have long been unused, which may be at any time
   };
   // A source of the route that a neighbor holds, and the times that `Told` had for it.
   struct Claim {
@@ -151,7 +151,7 @@ struct Transcript {
   std::map<Question, Instant> unanswered;   // by when the first ASK was read
   Instant spoke_at;                         // when the last ANSWER or WAIT was read
   Instant said_wait_at;
-  bool has_said_busy = false;  // in the last marker encoded
+  bool has_said_busy = false;                 // in the last marker encoded
   std::uint8_t stage = catalogs::last_stage;  // likewise
   // When the reader last came to know of each, and last read anything of a wave.
   Instant heard_busy_at = Instant::min();

@@ -214,7 +214,8 @@ struct Carrier : testing::Test {
     net.advance(1s);
   }
 
-  SimulatedExchange net{Seed{3}, {.temper = {.sizes = Order::Sizes{.large = 8, .lone = 16, .round_trips = 0}}}};
+  SimulatedExchange net{
+      Seed{3}, {.temper = {.sizes = Order::Sizes{.large = 8, .lone = 16, .round_trips = 0}}}};
   RouterIndex carrier = net.add_router(Asn{100});
   RouterIndex shop = net.add_router(Asn{200});
   RouterIndex left = net.add_router(Asn{300});

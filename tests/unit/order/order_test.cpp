@@ -143,6 +143,12 @@ TEST_F(OrderTest, AFirstTableIsJudgedByItsPrefixesAndALaterOneByItsRows) {
   EXPECT_THAT(round_for(provider, true), ElementsAre(up, done));
 }
 
+TEST_F(OrderTest, AWaveEndsWithTheLastSessionThatWouldWaitForIt) {
+  order.note_change({100'000, below});
+  for (const Slot slot : {customer, other_customer, peer, provider, colleague}) order.remove(slot);
+  EXPECT_EQ(closed_after(), done);
+}
+
 TEST_F(OrderTest, AChangeThatNeverEndsIsPassedOn) {
   EXPECT_LE(time_closed(60s, [this] { order.note_change({100'000, below}); }), 1s);
 }
