@@ -168,6 +168,7 @@ struct FibConfig {
   std::uint8_t protocol = 179;               // FRR takes 186 to 198 for its own
   std::uint32_t metric = 35;                 // FRR's is 20, and BIRD's 32
   unsigned multipath = 1;                    // the most routes that share a prefix's traffic
+  bool weighs_by_bandwidth = false;          // their shares
   PerFamily<std::optional<Address>> source;  // of the host's own packets
   std::shared_ptr<const Filter> install;     // null takes every route
   std::optional<bool>

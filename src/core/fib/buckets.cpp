@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <ranges>
 #include <utility>
 
@@ -20,38 +21,91 @@ std::vector<std::size_t> shares_in(const Buckets& buckets, std::size_t sharers) 
   return shares;
 }
 
+// Dues are counted in parts of a bucket.
+constexpr std::int64_t whole_bucket = 1024;
+// No coming or going leaves a share so far from its due.
+constexpr std::int64_t most_drift = 3 * whole_bucket;
+
+// In proportion to the weights, but at least one bucket each.
+std::vector<std::int64_t> dues_of(std::size_t buckets, std::size_t sharers,
+                                  std::span<const std::uint8_t> weights) {
+  const auto weight_of = [&](std::size_t sharer) { return weights.empty() ? 1 : weights[sharer]; };
+  std::vector<std::size_t> lightest_first(sharers);
+  std::iota(lightest_first.begin(), lightest_first.end(), 0);
+  std::ranges::sort(lightest_first, {}, weight_of);
+  auto room = static_cast<std::int64_t>(buckets) * whole_bucket;
+  std::int64_t weight = 0;
+  for (const std::size_t sharer : lightest_first) weight += weight_of(sharer);
+  std::vector<std::int64_t> dues(sharers);
+  for (const std::size_t sharer : lightest_first) {
+    dues[sharer] = room * weight_of(sharer) / weight;
+    if (dues[sharer] >= whole_bucket) continue;
+    room -= dues[sharer] = whole_bucket;
+    weight -= weight_of(sharer);
+  }
+  return dues;
+}
+
 }  // namespace
 
-Buckets deal_buckets(Buckets buckets, std::size_t sharers, std::span<const std::size_t> loose) {
+Buckets deal_buckets(Buckets buckets, std::size_t sharers, std::span<const std::size_t> loose,
+                     Weighing weighing) {
   std::vector<std::size_t> shares = shares_in(buckets, sharers);
-  const auto share_of = [&](std::size_t sharer) { return shares[sharer]; };
-  const auto everyone = std::views::iota(0UZ, sharers);
+  const std::vector<std::int64_t> dues = dues_of(buckets.size(), sharers, weighing.weights);
+  const auto surplus = [&](std::size_t sharer) {
+    return static_cast<std::int64_t>(shares[sharer]) * whole_bucket - dues[sharer];
+  };
+  const auto should_give = [&](std::size_t giver, std::size_t taker) {
+    return shares[giver] > 1 && surplus(giver) > surplus(taker) + whole_bucket;
+  };
+  std::vector<std::size_t> everyone(sharers);
+  std::iota(everyone.begin(), everyone.end(), 0);
   std::vector<std::size_t> newcomers;
   std::ranges::copy_if(everyone, std::back_inserter(newcomers),
                        [&](std::size_t sharer) { return shares[sharer] == 0; });
 
+  // The buckets without an owner go to these in the end.
   std::vector<std::size_t> heirs;
   for (auto left = std::ranges::count(buckets, no_owner); left > 0; --left)
-    ++shares[heirs.emplace_back(std::ranges::min(everyone, {}, share_of))];
-  std::ranges::sort(heirs);  // long runs take few steps to write
-  for (const std::size_t heir : heirs) *std::ranges::find(buckets, no_owner) = heir;
+    ++shares[heirs.emplace_back(std::ranges::min(everyone, {}, surplus))];
+  const auto bequeath = [&] {
+    std::ranges::sort(heirs);  // long runs take few steps to write
+    for (const std::size_t heir : heirs) *std::ranges::find(buckets, no_owner) = heir;
+    heirs.clear();
+  };
+  bequeath();
 
   for (const std::size_t index : loose) {
-    const std::size_t poorest = std::ranges::min(everyone, {}, share_of);
-    if (shares[buckets[index]] <= shares[poorest] + 1) continue;
+    const std::size_t poorest = std::ranges::min(everyone, {}, surplus);
+    if (!should_give(buckets[index], poorest)) continue;
     --shares[std::exchange(buckets[index], poorest)];
     ++shares[poorest];
   }
 
-  while (!newcomers.empty()) {
-    const std::size_t poorest = std::ranges::min(newcomers, {}, share_of);
-    const std::size_t richest = std::ranges::max(everyone, {}, share_of);
-    if (shares[richest] <= shares[poorest] + 1) break;
-    *std::ranges::find(buckets, richest) = poorest;
-    --shares[richest];
-    ++shares[poorest];
-  }
+  const auto give_to = [&](const std::vector<std::size_t>& takers) {
+    while (!takers.empty()) {
+      const std::size_t poorest = std::ranges::min(takers, {}, surplus);
+      const std::size_t richest = std::ranges::max(everyone, {}, surplus);
+      if (!should_give(richest, poorest)) break;
+      *std::ranges::find(buckets, richest) = no_owner;
+      --shares[richest];
+      ++shares[heirs.emplace_back(poorest)];
+    }
+    bequeath();
+  };
+  give_to(newcomers);
+  const auto is_far_off = [&](std::size_t one) { return std::abs(surplus(one)) > most_drift; };
+  if (weighing.is_new || std::ranges::any_of(everyone, is_far_off)) give_to(everyone);
   return buckets;
+}
+
+std::vector<std::uint8_t> exact_weights_for(const Buckets& buckets, std::size_t sharers) {
+  const std::vector<std::size_t> shares = shares_in(buckets, sharers);
+  const std::size_t factor = 255 / std::ranges::max(shares);
+  std::vector<std::uint8_t> weights;
+  weights.reserve(sharers);
+  for (const std::size_t share : shares) weights.push_back(share * factor);
+  return weights;
 }
 
 std::vector<std::uint8_t> weights_for(const Buckets& buckets, std::size_t sharers) {

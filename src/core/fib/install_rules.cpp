@@ -25,13 +25,13 @@ PrefixMask InstallRules::judge_each(const Selection& selection, const Choice& ch
   selection.for_each_uniform(choice, [&](const UniformChoice& part) {
     part.unpack(*best, route_);
     route_.local_pref = best->assessment().preference;
-    found |= declined(prefixes_, part.group().prefixes, route_);
+    found |= declined(prefixes_, part.group().prefixes, route_, best->giver());
   });
   return found;
 }
 
 PrefixMask InstallRules::declined(std::span<const Prefix> by_place, PrefixMask places,
-                                  const Attributes& route) {
+                                  const Attributes& route, Giver giver) {
   if (!filter_) return 0;
   PrefixMask found = 0;
   std::optional<PrefixClass> judged;
@@ -39,7 +39,7 @@ PrefixMask InstallRules::declined(std::span<const Prefix> by_place, PrefixMask p
     const PrefixClass prefix_class = filter_->classify(by_place[place], route, roas_.get());
     if (std::exchange(judged, prefix_class) != prefix_class) {
       scratch_ = route;
-      verdict_ = filter_->apply(scratch_, prefix_class);
+      verdict_ = filter_->apply_to_stored(scratch_, prefix_class, {.giver = giver});
     }
     if (!verdict_.accepted) found |= bit(place);
   }

@@ -46,6 +46,7 @@ void KernelTable::reconfigure(const FibConfig& config) {
   if (!installs_alike(before, config)) judge_guarded_again(guarded_, events_);
   if (!installs_alike(before, config) || before.discard_unused != config.discard_unused)
     reassess_all();
+  if (before.weighs_by_bandwidth != config.weighs_by_bandwidth) reassess_all();
   if (before.multipath != config.multipath) {
     branches_.note_changes(selection_.prefixes().size());
     reassess_all();
@@ -103,10 +104,10 @@ std::shared_ptr<const NextHopCosts> KernelTable::source_up(Slot source,
                                                            const SessionConfig& neighbor) {
   note_session(source, &neighbor);
   guarded_[source] = std::make_shared<GuardedPrefixes>(
-      [this](const Prefix& prefix, const Attributes& route, bool discards) {
+      [this, giver = neighbor.relationship](const Prefix& prefix, const Attributes& route, bool discards) {
         // As in keep_out(), what `install` declines takes nothing.
         return takes_a_neighbor(prefix, route, discards) &&
-               InstallRules{install_}.declined({&prefix, 1}, bit(0), route) == 0;
+               InstallRules{install_}.declined({&prefix, 1}, bit(0), route, giver) == 0;
       });
   return resolver_.add_source(
       source, {neighbor.address, 0, neighbor.relationship == Relationship::internal,

@@ -9,6 +9,7 @@ NexthopPool::Layout NexthopPool::layout_after(Layout layout, const Team& hops) {
   Fingerprint hash;
   hash.add(layout);
   for (const std::shared_ptr<Hop>& hop : hops.ecmp_set()) hash.add(hop->member, hop->alive);
+  for (const std::uint8_t weight : hops.weights) hash.add(weight);
   return Layout{hash.value()};
 }
 
@@ -42,11 +43,13 @@ NexthopPool::Descent NexthopPool::choose_layout(Team& hops, PathId before, Slot 
   }
   const Path& old = at(before);
   Descent descent{model, old.hops.layout};
+  const bool has_same_members = std::ranges::equal(old.hops.ecmp_set(), hops.ecmp_set());
+  descent.is_reweighed = has_same_members && old.hops.weights != hops.weights;
   if (is_inherited(before)) {
     Fingerprint hash;
     hash.add(model, inherited_[index_of_inherited(before)].gateways.size());
     hops.layout = Layout{hash.value()};
-  } else if (std::ranges::equal(old.hops.ecmp_set(), hops.ecmp_set())) {
+  } else if (has_same_members && !descent.is_reweighed) {
     hops.layout = old.hops.layout;
     descent = {hops.layout == Layout::fresh ? no_nexthop : model, old.descent.layout};
   } else {

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "core/fib/weights.hpp"
+
 namespace kestrel {
 
 using enum NexthopRequest::Action;
@@ -21,12 +23,12 @@ bool is_among(const OfferedHops& hops, const OfferedHop& hop) {
 }  // namespace
 
 PathId NexthopPool::path_for(const OfferedHops& ecmp_set, const std::optional<OfferedHop>& backup,
-                             Branch branch, PathId before) {
+                             Branch branch, PathId before, std::span<const float> bandwidths) {
   const std::shared_ptr<Hop> best = hop_for(ecmp_set.front());
   if (!best) return PathId::none;
   const Slot payer = payer_among(ecmp_set, backup);
   const bool may_add_group = has_room(spending_[payer].groups, most_groups);
-  Team hops = team_for(best, ecmp_set, backup, may_add_group);
+  Team hops = team_for(best, ecmp_set, backup, bandwidths, may_add_group);
   const bool is_as_wanted = !hops.is_inline && hops.all.size() == (backup ? 2 : 1);
   hops.branch = is_as_wanted && ecmp_set.size() == 1 ? branch : Branch::none;
   const Descent descent = hops.ecmp_size > 1 ? choose_layout(hops, before, payer) : Descent{};
@@ -41,7 +43,7 @@ PathId NexthopPool::path_for(const OfferedHops& ecmp_set, const std::optional<Of
 NexthopPool::Team NexthopPool::team_for(const std::shared_ptr<Hop>& best,
                                         const OfferedHops& ecmp_set,
                                         const std::optional<OfferedHop>& backup,
-                                        bool may_add_hops) {
+                                        std::span<const float> bandwidths, bool may_add_hops) {
   Team hops{{best}, 1, Branch::none, best->alone == no_nexthop};
   if (hops.is_inline) return hops;
   const auto enlist = [&](const OfferedHop& name) {
@@ -54,7 +56,14 @@ NexthopPool::Team NexthopPool::team_for(const std::shared_ptr<Hop>& best,
   std::for_each(ecmp_set.begin() + 1, ecmp_set.end(), enlist);
   std::ranges::sort(hops.all, {}, &Hop::name);
   hops.ecmp_size = hops.all.size();
-  if (backup) enlist(*backup);
+  if (!bandwidths.empty()) {
+    Bandwidths enlisted;
+    for (const std::shared_ptr<Hop>& hop : hops.all)
+      enlisted.push_back(bandwidths[std::ranges::find(ecmp_set, hop->name) - ecmp_set.begin()]);
+    hops.weights = weights_from(enlisted);
+  }
+  // Beside a light member whose heavy one has gone, Linux would give a backup some of the traffic.
+  if (backup && hops.weights.empty()) enlist(*backup);
   if (best->is_minor && hops.hangs_on_one_link()) return {{best}, 1, Branch::none, true};
   return hops;
 }
@@ -515,6 +524,8 @@ NexthopRequest NexthopPool::group_request(const Path& path) {
   for (const std::shared_ptr<Hop>& hop : path.hops.ecmp_set())
     request.ecmp_set.push_back(hop->member);
   if (const Hop* backup = path.hops.backup()) request.backup = backup->member;
+  request.weights = path.hops.weights;
+  request.is_reweighed = path.descent.is_reweighed;
   request.model = path.descent.model;
   request.filler = path.hops.all.front()->alone;
   return request;

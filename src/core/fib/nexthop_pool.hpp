@@ -73,9 +73,11 @@ class NexthopPool {
   void set_replacements_walk(bool walk) { replacements_walk_ = walk; }
 
   // `none` if the first does not resolve. Retain the path before the next collect(), and keep
-  // `before`, where the route is now, until the next take_requests().
+  // `before`, where the route is now, until the next take_requests(). `bandwidths`, if given,
+  // has one for each of `ecmp_set`.
   PathId path_for(const OfferedHops& ecmp_set, const std::optional<OfferedHop>& backup,
-                  Branch branch, PathId before = PathId::none);
+                  Branch branch, PathId before = PathId::none,
+ std::span<const float> bandwidths = {});
   void retain(PathId id) {
     ++at(id).users;
     ++changes_since_review_;
@@ -159,6 +161,7 @@ class NexthopPool {
   struct Descent {
     NexthopId model;
     Layout layout;
+    bool is_reweighed = false;
   };
   struct Hop {
     OfferedHop name;
@@ -178,6 +181,7 @@ class NexthopPool {
     Branch branch = Branch::none;
     bool is_inline = false;
     Layout layout = Layout::fresh;
+    std::vector<std::uint8_t> weights{};  // of the ECMP members, unless they are equal
 
     [[nodiscard]] std::span<const std::shared_ptr<Hop>> ecmp_set() const {
       return {all.data(), ecmp_size};
@@ -190,11 +194,11 @@ class NexthopPool {
       return ecmp_size == 1 && all.front()->gateway.interface == all.back()->gateway.interface;
     }
     [[nodiscard]] bool has_members_of(const Team& other) const {
-      return ecmp_size == other.ecmp_size && all == other.all;
+      return ecmp_size == other.ecmp_size && all == other.all && weights == other.weights;
     }
     bool operator<(const Team& other) const {
-      return std::tie(ecmp_size, branch, is_inline, all, layout) <
-             std::tie(other.ecmp_size, other.branch, other.is_inline, other.all, other.layout);
+      return std::tie(ecmp_size, branch, is_inline, all, weights, layout) <
+             std::tie(other.ecmp_size, other.branch, other.is_inline, other.all, other.weights, other.layout);
     }
   };
   enum class Tip : std::uint8_t { none, asked, done };
@@ -222,7 +226,7 @@ class NexthopPool {
   [[nodiscard]] const Path& at(PathId id) const { return paths_[std::to_underlying(id)]; }
   std::shared_ptr<Hop> hop_for(const OfferedHop& name);
   Team team_for(const std::shared_ptr<Hop>& best, const OfferedHops& ecmp_set,
-                const std::optional<OfferedHop>& backup, bool may_add_hops);
+                const std::optional<OfferedHop>& backup, std::span<const float> bandwidths, bool may_add_hops);
   Slot payer_among(const OfferedHops& ecmp_set, const std::optional<OfferedHop>& backup);
   PathId add_path(const Team& hops, Slot payer, Descent descent);
   bool has_room(std::size_t used, std::size_t most);

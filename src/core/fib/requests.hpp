@@ -45,12 +45,14 @@ struct NexthopRequest {
   Action action = Action::remove;
   NexthopId id{};
   Gateway gateway;
-  std::vector<NexthopId> ecmp_set;  // of a group's traffic, evenly
+  std::vector<NexthopId> ecmp_set;  // that share a group's traffic
   NexthopId backup{};               // if there is one, it takes over when the last of them has gone
   NexthopId latch{};                // if there is one, the backup also takes over when it has gone
   bool is_inherited = false;        // a removal of what an earlier run made
   NexthopId model{};   // a group whose flows keep their next hops in this new one, if they can
   NexthopId filler{};  // a gateway outside the group, which holds its buckets while they are dealt
+  std::vector<std::uint8_t> weights{};  // of `ecmp_set`, unless it shares evenly
+  bool is_reweighed = false;            // only these differ from the model's
 
   // Of a group, in the kernel's order.
   [[nodiscard]] std::vector<NexthopId> members() const {

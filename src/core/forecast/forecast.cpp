@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "core/fib/weights.hpp"
 #include "core/add_path/path_choice.hpp"
 #include "core/add_path/spare_rank.hpp"
 #include "core/decision/best_path.hpp"
@@ -406,7 +407,14 @@ void Forecast::count_sharing(const Choice& live, PrefixMask prefixes, Slot winne
   const Columns after =
       choose_ecmp_set(offers_, after_.sources(), static_cast<Column>(best), most_after);
   const auto source_at = [&](Column column) { return offers_[column].source(); };
-  if (!std::ranges::equal(live.ecmp_set(most_before), after, {}, &Route::slot, source_at)) {
+  const auto offer_at = [&](Column column) { return offers_[column]; };
+  const auto weights = [](const Config& config, const auto& ecmp_set, const auto& offer_of) {
+    const bool weighs = config.fib && config.fib->weighs_by_bandwidth;
+    return weights_from(weighs ? bandwidths_of(ecmp_set, offer_of) : Bandwidths{});
+  };
+  const Routes before = live.ecmp_set(most_before);
+  if (!std::ranges::equal(before, after, {}, &Route::slot, source_at) ||
+      weights(router_.config(), before, &Route::offer) != weights(*settings_.config, after, offer_at)) {
     shared_differently_ += count_bits(prefixes);
   }
 }
@@ -422,7 +430,7 @@ void Forecast::count_kernel_routes(const Sample& sample, PrefixMask prefixes,
     if (assessment.is_served) return 0;
     routes.table().unpack(best, attributes_);
     attributes_.local_pref = assessment.preference;
-    return prefixes & ~rules.declined(sample.prefixes, prefixes, attributes_);
+    return prefixes & ~rules.declined(sample.prefixes, prefixes, attributes_, routes.table().giver_of(best));
   };
   const PrefixMask before = taken(before_, install_before_);
   const PrefixMask after = taken(after_, install_after_);

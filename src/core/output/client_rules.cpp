@@ -204,7 +204,7 @@ bool ClientRules::passes(const SharedScreen& screen, Route& route) {
   const auto holds = [&](const Condition* condition) {
     const Attributes& attributes = attributes_of(route);
     return condition->holds_for(attributes, table_.sources[local_slot].asn,
-                                {.learned_next_hop = &attributes.next_hop});
+                                {.learned_next_hop = &attributes.next_hop, .giver = table_.giver_of(route.offer)});
   };
   // Only a client's route reaches the filter with all its communities.
   if (!std::ranges::all_of(tests.on_path, holds) ||

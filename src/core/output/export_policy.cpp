@@ -69,6 +69,11 @@ void remove_controls(PackedAttributes stored, const ControlCommunities& controls
     const LargeCommunity community{rest[0], rest[1], rest[2]};
     if (controls.read(community)) std::erase(route.large_communities, community);
   }
+  if (!controls.has_extended()) return;
+  erase_extended_communities(route.opaque, [&](ExtendedCommunity community) {
+    return controls.read(community) &&
+           std::ranges::count(extended_communities_in(stored.opaque()), community) != 0;
+  });
 }
 
 }  // namespace
@@ -114,6 +119,7 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
   effort::spend(20 + (route.words().size() / 2));
   table.unpack(offer, attributes_, label);
   received_next_hop_ = attributes_.next_hop;
+  past_ = {.learned_med = attributes_.med.value_or(0), .giver = table.giver_of(offer)};
   const bool is_for_client = route.assessment().is_served && profile.server;
   // Import has vetted a client's next hop. Routers on one host may share the sender's address.
   const auto& recipient = is_for_client ? profile.forbidden_next_hop : profile.neighbor_address;
@@ -299,9 +305,9 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
 }
 
 Verdict ExportedRoute::apply_filter(const ExportProfile& profile, PrefixClass prefix_class) {
-  const Verdict verdict = profile.filter ? profile.filter->apply_on_export(
-                                               attributes_, prefix_class, received_next_hop_)
-                                         : Verdict{};
+  past_.learned_next_hop = &received_next_hop_;
+  const Verdict verdict =
+      profile.filter ? profile.filter->apply_to_stored(attributes_, prefix_class, past_) : Verdict{};
   if (profile.draining) attributes_.add(Community::graceful_shutdown);  // RFC 8326 §4
   return verdict;
 }

@@ -134,6 +134,7 @@ class ExportedRoute {
   Attributes attributes_;
   UpdateTemplate message_;
   Address received_next_hop_;
+  RoutePast past_;
   bool came_with_recipients_address_ = false;  // as its next hop
   bool is_reflected_ = false;
   bool keeps_next_hop_ = false;

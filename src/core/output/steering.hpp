@@ -26,6 +26,10 @@ void for_each_order(const Recipients& bank, Offer route, const Visit& visit) {
   for (auto rest = attributes.large_communities(); !rest.empty(); rest = rest.subspan(3)) {
     if (const auto order = controls.read(LargeCommunity{rest[0], rest[1], rest[2]})) visit(*order);
   }
+  if (!controls.has_extended()) return;
+  for (const ExtendedCommunity community : extended_communities_in(attributes.opaque())) {
+    if (const auto order = controls.read(community)) visit(*order);
+  }
 }
 
 // What a route's control communities ask, for the clients of one bank.

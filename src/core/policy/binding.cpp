@@ -12,19 +12,23 @@ void for_each_field(AnyRule& rule, const Visit& visit) {
     for (auto& fields : set.standard) std::ranges::for_each(fields, visit);
     for (auto& fields : set.large) std::ranges::for_each(fields, visit);
   };
+  const auto visit_extended = [&](auto& patterns) {
+    for (auto& pattern : patterns) {
+      visit(pattern.global);
+      visit(pattern.local);
+    }
+  };
   for (auto& condition : rule.conditions) {
     if (auto* has = std::get_if<match::HasCommunity>(&condition.test)) visit_set(has->any_of);
     if (auto* has = std::get_if<match::HasAllCommunities>(&condition.test))
       std::ranges::for_each(has->each_of, visit_set);
-    if (auto* has = std::get_if<match::HasExtendedCommunity>(&condition.test)) {
-      for (auto& pattern : has->any_of) {
-        visit(pattern.global);
-        visit(pattern.local);
-      }
-    }
+    if (auto* has = std::get_if<match::HasExtendedCommunity>(&condition.test))
+      visit_extended(has->any_of);
   }
   visit_set(rule.changes.remove_communities);
   visit_set(rule.changes.add_with_peer);
+  visit_extended(rule.changes.remove_extended);
+  visit_extended(rule.changes.add_extended_with_peer);
 }
 
 std::uint32_t value_of(NumberRange field, Asn peer) {
@@ -55,6 +59,9 @@ void bind_additions(Changes& changes, Asn peer, Asn own_asn) {
   for (const auto& fields : forms.large) {
     if (const auto made = community_of(fields, peer, own_asn))
       changes.add_large_communities.push_back(*made);
+  }
+  for (const ExtendedPattern& form : std::exchange(changes.add_extended_with_peer, {})) {
+    if (const auto made = form.value(peer)) changes.add_extended.push_back(*made);
   }
 }
 
@@ -101,6 +108,9 @@ std::optional<std::string_view> fault_of_peer(const Changes& changes, Asn peer, 
   }
   for (const auto& fields : changes.add_with_peer.large) {
     if (!community_of(fields, peer, own_asn)) return "makes a community that Kestrel reserves";
+  }
+  for (const ExtendedPattern& form : changes.add_extended_with_peer) {
+    if (!form.value(peer)) return "does not fit an extended community; use a large community";
   }
   return std::nullopt;
 }

@@ -36,6 +36,17 @@ struct AffectedRoutes {
 // What the rules have said of the next hop. Only an export may ask for the last two.
 enum class NextHopChoice : std::uint8_t { usual, given, self, unchanged };
 
+// Who gave this router a route: a kind of neighbor, or nobody.
+using Giver = std::optional<Relationship>;
+
+// What conditions see besides a route's attributes as they now are.
+struct RoutePast {
+  std::size_t prepended = 0;                  // by earlier rules
+  const Address* learned_next_hop = nullptr;  // if export has replaced it
+  std::uint32_t learned_med = 0;              // if export has removed it
+  Giver giver{};
+};
+
 struct Verdict {
   bool accepted = true;
   std::string_view
@@ -89,9 +100,9 @@ class Filter {
   // On import, local_pref arrives set to the relationship's default. On export, our own AS is
   // prepended afterwards.
   virtual Verdict apply(Attributes& attributes, PrefixClass prefix_class) const = 0;
-  // The same for a route that already has the next hop with which it is to leave.
-  virtual Verdict apply_on_export(Attributes& attributes, PrefixClass prefix_class,
-                                  const Address& /*learned_next_hop*/) const {
+  // The same for a route of the table, which export may have begun to rewrite.
+  virtual Verdict apply_to_stored(Attributes& attributes, PrefixClass prefix_class,
+                                  RoutePast /*past*/) const {
     return apply(attributes, prefix_class);
   }
   // This filter as it is on that session, or null if it is the same on all. The result has a

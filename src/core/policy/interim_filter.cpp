@@ -66,10 +66,9 @@ class InterimFilter final : public Filter {
     };
     return judge(attributes, prefix_class, run);
   }
-  Verdict apply_on_export(Attributes& attributes, PrefixClass prefix_class,
-                          const Address& learned_next_hop) const override {
+  Verdict apply_to_stored(Attributes& attributes, PrefixClass prefix_class, RoutePast past) const override {
     const auto run = [&](const Filter& filter, Attributes& route, PrefixClass its) {
-      return filter.apply_on_export(route, its, learned_next_hop);
+      return filter.apply_to_stored(route, its, past);
     };
     return judge(attributes, prefix_class, run);
   }

@@ -58,7 +58,7 @@ std::optional<std::size_t> share_in(const Condition::Test& test, LabelParts labe
 
 void LabelTests::add(const Rule& rule) {
   for (const Condition& condition : rule.conditions) {
-    if (!condition.depends_on_prefix() && condition.reads() != RoutePart::next_hop &&
+    if ((condition.reads() == RoutePart::path || condition.reads() == RoutePart::communities) &&
         !std::holds_alternative<match::HasExtendedCommunity>(condition.test)) {
       tests_.push_back(&condition.test);
     }

@@ -5,20 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/wire/attribute_types.hpp"
-
 namespace kestrel {
-namespace {
-
-Bytes extended_values(const Attributes& route) {
-  for (Reader attributes{route.opaque}; !attributes.empty();) {
-    const RawAttribute attribute = read_attribute(attributes);
-    if (attribute.type == AttributeType::extended_communities) return attribute.value;
-  }
-  return {};
-}
-
-}  // namespace
 
 AsnSet::AsnSet(std::vector<NumberRange> ranges) {
   std::ranges::sort(ranges);
@@ -74,9 +61,9 @@ bool CommunitySet::contains(const LargeCommunity& community) const {
   });
 }
 
-ExtendedPattern ExtendedPattern::exactly(std::uint64_t community) {
+ExtendedPattern ExtendedPattern::exactly(ExtendedCommunity community) {
   const auto bits = [&](unsigned shift, unsigned count) {
-    return static_cast<std::uint32_t>((community >> shift) & ((std::uint64_t{1} << count) - 1));
+    return static_cast<std::uint32_t>((std::to_underlying(community) >> shift) & ((std::uint64_t{1} << count) - 1));
   };
   const std::uint32_t type = bits(56, 8);
   const unsigned local_bits = type == ipv4_address || type == four_byte_as ? 16 : 32;
@@ -85,27 +72,36 @@ ExtendedPattern ExtendedPattern::exactly(std::uint64_t community) {
   return {type, bits(48, 8), {global, global}, {local, local}};
 }
 
+std::optional<ExtendedCommunity> ExtendedPattern::value(Asn peer) const {
+  const auto number = [peer](NumberRange field) -> std::uint64_t {
+    return field == peer_field ? std::to_underlying(peer) : field.first;
+  };
+  const std::uint64_t fitting = type == two_byte_as && number(global) > 0xffff ? std::uint32_t{four_byte_as} : type;
+  const unsigned local_bits = fitting == ipv4_address || fitting == four_byte_as ? 16 : 32;
+  if (number(local) >> local_bits != 0) return std::nullopt;
+  return ExtendedCommunity{fitting << 56 | std::uint64_t{subtype} << 48 |
+                           number(global) << local_bits | number(local)};
+}
+
+bool ExtendedPattern::contains(ExtendedCommunity community) const {
+  const ExtendedPattern one = exactly(community);
+  return one.type == type && one.subtype == subtype && global.contains(one.global.first) &&
+         local.contains(one.local.first);
+}
+
 bool ExtendedPattern::is_on(const Attributes& route) const {
-  for (Reader values{extended_values(route)}; !values.empty();) {
-    const ExtendedPattern one = exactly(load_big_u64(values.take(sizeof(std::uint64_t)).data()));
-    if (one.type == type && one.subtype == subtype && global.contains(one.global.first) &&
-        local.contains(one.local.first)) {
-      return true;
-    }
-  }
-  return false;
+  return std::ranges::any_of(extended_communities_in(route.opaque),
+                             [this](ExtendedCommunity one) { return contains(one); });
 }
 
 std::vector<std::string> extended_communities_of(const Attributes& route) {
-  constexpr std::uint32_t route_target = 2;
-  constexpr std::uint32_t route_origin = 3;
+  using enum ExtendedPattern::Subtype;
   std::vector<std::string> names;
-  for (Reader values{extended_values(route)}; !values.empty();) {
-    const std::uint64_t value = load_big_u64(values.take(sizeof(value)).data());
+  for (const ExtendedCommunity value : extended_communities_in(route.opaque)) {
     const auto [type, subtype, global, local] = ExtendedPattern::exactly(value);
     if (type > ExtendedPattern::four_byte_as ||
         (subtype != route_target && subtype != route_origin)) {
-      names.push_back(fmt::format("0x{:016x}", value));
+      names.push_back(fmt::format("0x{:016x}", std::to_underlying(value)));
       continue;
     }
     const std::string owner = type == ExtendedPattern::ipv4_address

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/attributes.hpp"
+#include "core/wire/extended_communities.hpp"
 
 // What rules compare AS numbers, paths and communities with.
 
@@ -63,13 +64,19 @@ struct CommunitySet {
 struct ExtendedPattern {
   // The first byte. It says where the value's two fields meet.
   enum Type : std::uint32_t { two_byte_as, ipv4_address, four_byte_as };
+  enum Subtype : std::uint32_t { route_target = 2, route_origin, link_bandwidth };
+  static constexpr std::uint32_t non_transitive = 0x40;  // a bit of the type
 
   std::uint32_t type = two_byte_as;
   std::uint32_t subtype = 0;
   NumberRange global;
   NumberRange local;
 
-  static ExtendedPattern exactly(std::uint64_t community);
+  static ExtendedPattern exactly(ExtendedCommunity community);
+  // The reverse, with `peer` for PEER. An AS that needs four bytes gets them. Nothing if the fields
+  // do not fit.
+  [[nodiscard]] std::optional<ExtendedCommunity> value(Asn peer = {}) const;
+  [[nodiscard]] bool contains(ExtendedCommunity community) const;
   [[nodiscard]] bool is_on(const Attributes& route) const;
 };
 

@@ -83,7 +83,29 @@ struct AttributeTests {
   bool operator()(const match::HasExtendedCommunity& test) const {
     return std::ranges::any_of(test.any_of, [&](auto& pattern) { return pattern.is_on(route); });
   }
+  bool operator()(const match::MedIn& test) const {
+    const std::uint32_t med = route.med.value_or(past.learned_med);
+    return std::ranges::any_of(test.any_of, [=](NumberRange span) { return span.contains(med); });
+  }
+  bool operator()(const match::From& test) const { return test.includes(past.giver); }
 };
+
+bool change_extended(Attributes& route, const Changes& changes) {
+  thread_local std::vector<ExtendedCommunity> all;
+  all.clear();
+  std::ranges::remove_copy_if(
+      extended_communities_in(route.opaque), std::back_inserter(all), [&](ExtendedCommunity one) {
+        return std::ranges::any_of(changes.remove_extended,
+                                   [=](const auto& pattern) { return pattern.contains(one); });
+      });
+  for (const ExtendedCommunity added : changes.add_extended) {
+    if (is_bandwidth(added)) std::erase_if(all, is_bandwidth);
+    if (std::ranges::count(all, added) == 0) all.push_back(added);
+  }
+  effort::spend(2 + route.opaque.size() * (1 + changes.remove_extended.size()) / 32 +
+                all.size() * changes.add_extended.size() / 16);
+  return set_extended_communities(route.opaque, all);
+}
 
 }  // namespace
 
@@ -131,7 +153,7 @@ bool Rule::touches_standard_communities() const {
          !changes.remove_communities.standard.empty();
 }
 
-void change(Attributes& route, const Changes& changes, Asn prepended_asn, NextHopChoice& next_hop) {
+bool change(Attributes& route, const Changes& changes, Asn prepended_asn, NextHopChoice& next_hop) {
   if (changes.preference) route.local_pref = changes.preference;
   if (changes.med) route.med = changes.med;
   if (changes.add_med)
@@ -150,6 +172,19 @@ void change(Attributes& route, const Changes& changes, Asn prepended_asn, NextHo
   for (const Community community : changes.add_communities) route.add(community);
   for (const LargeCommunity& community : changes.add_large_communities) route.add(community);
   if (!changes.drop_attributes.empty()) drop_attributes(route, changes.drop_attributes);
+  if (changes.origin) route.origin = *changes.origin;
+  return (changes.add_extended.empty() && changes.remove_extended.empty()) ||
+         change_extended(route, changes);
+}
+
+std::shared_ptr<const Rule> with_giver(const std::shared_ptr<const Rule>& rule, Giver giver) {
+  if (std::ranges::count(rule->conditions, RoutePart::giver, &Condition::reads) == 0) return rule;
+  const auto settled = std::make_shared<Rule>(*rule);
+  for (Condition& condition : settled->conditions) {
+    if (auto* from = std::get_if<match::From>(&condition.test))
+      from->any_of.fill(from->includes(giver));
+  }
+  return settled;
 }
 
 std::uint64_t fingerprint_of(const Condition::Test& test) {
@@ -178,6 +213,8 @@ std::uint64_t fingerprint_of(const Condition::Test& test) {
                         }
                       },
                       [&](const match::HasExtendedCommunity& has) { hash.add_each(has.any_of); },
+                      [&](const match::MedIn& in) { hash.add_each(in.any_of); },
+                      [&](const match::From& from) { hash.add(from.any_of); },
                       [&](const auto& on_asns) { hash.add_each(on_asns.asns.ranges()); }),
              test);
   return hash.value();
@@ -202,6 +239,10 @@ std::uint64_t shape_of(const Rule& rule, Asn prepended_asn) {
   hash.add_each(changes.add_communities);
   hash.add_each(changes.add_large_communities);
   hash.add_each(changes.drop_attributes);
+  hash.add(changes.origin.has_value(), changes.origin.value_or(Origin{}));
+  hash.add_each(changes.remove_extended);
+  hash.add_each(changes.add_extended);
+  hash.add_each(changes.add_extended_with_peer);
   hash.add(changes.next_hop);
   for (const Family family : all_families) {
     hash.add_each(changes.given_next_hop[family].value_or(Address{}).bytes());

@@ -13,7 +13,7 @@
 namespace kestrel {
 
 // What a match looks at. A reload relies on it to find the routes that an edited rule may affect.
-enum class RoutePart : std::uint8_t { prefix, path, communities, next_hop };
+enum class RoutePart : std::uint8_t { prefix, path, communities, next_hop, med, giver };
 
 namespace match {
 
@@ -80,20 +80,28 @@ struct NextHopIn {
   bool or_the_neighbor = false;
   std::vector<Address> addresses;  // the neighbor's, from the session
 };
+struct MedIn {
+  static constexpr RoutePart reads = RoutePart::med;
+  std::vector<NumberRange> any_of;
+};
+struct From {
+  static constexpr RoutePart reads = RoutePart::giver;
+  static constexpr std::size_t own = neighbor_kinds.size();
+  std::array<bool, own + 1> any_of{};  // indexed by Relationship
+
+  [[nodiscard]] bool includes(Giver giver) const {
+    return any_of[giver ? std::to_underlying(*giver) : own];
+  }
+};
 
 }  // namespace match
-
-// What conditions see besides a route's attributes as they now are.
-struct RoutePast {
-  std::size_t prepended = 0;                  // by earlier rules
-  const Address* learned_next_hop = nullptr;  // if export has replaced it
-};
 
 struct Condition {
   using Test = std::variant<match::PrefixIn, match::RpkiState, match::Path, match::PathContains,
                             match::FartherAs, match::FirstAs, match::OriginAs,
                             match::PathLongerThan, match::HasCommunity, match::HasAllCommunities,
-                            match::HasExtendedCommunity, match::AspaState, match::NextHopIn>;
+                            match::HasExtendedCommunity, match::AspaState, match::NextHopIn,
+ match::MedIn, match::From>;
 
   Test test;
   bool expected = true;  // false for `unless`
@@ -124,9 +132,18 @@ struct Changes {
   std::vector<LargeCommunity> add_large_communities;
   CommunitySet add_with_peer;  // single communities, which binding moves to the two above
   std::vector<AttributeType> drop_attributes;
+  std::optional<Origin> origin;
+  std::vector<ExtendedPattern> remove_extended;
+  std::vector<ExtendedCommunity> add_extended;  // a bandwidth replaces any other
+  std::vector<ExtendedPattern> add_extended_with_peer;
 
+  [[nodiscard]] bool touches_med() const { return med || add_med || remove_med; }
+  [[nodiscard]] bool adds_extended() const {
+    return !add_extended.empty() || !add_extended_with_peer.empty();
+  }
   [[nodiscard]] bool empty() const {
-    return !preference && !med && !add_med && add_with_peer.empty() && !remove_med &&
+    return !preference && !touches_med() && add_with_peer.empty() && !origin &&
+           remove_extended.empty() && !adds_extended() &&
            prepend == 0 && remove_communities.empty() && add_communities.empty() &&
            add_large_communities.empty() && drop_attributes.empty() &&
            next_hop == NextHopChoice::usual;
@@ -167,8 +184,11 @@ Condition asks_to_discard(bool expected);
 // Whether one of them adds BLACKHOLE.
 bool make_requests(const Rules& rules);
 
-// Updates `next_hop` if the changes have a word on it.
-void change(Attributes& route, const Changes& changes, Asn prepended_asn, NextHopChoice& next_hop);
+// Updates `next_hop` if the changes have a word on it. False if the result fits no message.
+bool change(Attributes& route, const Changes& changes, Asn prepended_asn, NextHopChoice& next_hop);
+
+// The rule for routes that all have this giver, as those of one import do.
+std::shared_ptr<const Rule> with_giver(const std::shared_ptr<const Rule>& rule, Giver giver);
 
 std::uint64_t fingerprint_of(const Condition::Test& test);
 // A fingerprint of all that the rule does, but for what its prefix lists contain.

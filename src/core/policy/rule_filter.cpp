@@ -15,7 +15,7 @@ namespace {
 
 std::size_t size_of_lists(const Attributes& route) {
   return std::span{route.path}.size_bytes() + std::span{route.communities}.size_bytes() +
-         std::span{route.large_communities}.size_bytes();
+         std::span{route.large_communities}.size_bytes() + route.opaque.size();
 }
 
 bool lacks_aspas(const Condition& condition) {
@@ -133,9 +133,8 @@ class RuleFilter final : public Filter {
   Verdict apply(Attributes& attributes, PrefixClass prefix_class) const override {
     return run(attributes, prefix_class, {});
   }
-  Verdict apply_on_export(Attributes& attributes, PrefixClass prefix_class,
-                          const Address& learned_next_hop) const override {
-    return run(attributes, prefix_class, {.learned_next_hop = &learned_next_hop});
+  Verdict apply_to_stored(Attributes& attributes, PrefixClass prefix_class, RoutePast past) const override {
+    return run(attributes, prefix_class, past);
   }
 
  private:
@@ -166,10 +165,11 @@ class RuleFilter final : public Filter {
       const Rule& rule = *step.rule;
       verdict.is_ours |= rule.marks_as_ours;
       if (!rule.changes.empty()) {
-        change(attributes, rule.changes, context_.prepended_asn, next_hop);
+        const bool fits = change(attributes, rule.changes, context_.prepended_asn, next_hop);
         past.prepended += rule.changes.prepend;
         if (next_hop == NextHopChoice::given) past.learned_next_hop = nullptr;
-        if (size_of_lists(attributes) > largest) {
+        if (rule.changes.touches_med()) past.learned_med = 0;
+        if (!fits || size_of_lists(attributes) > largest) {
           return {.accepted = false,
                   .reason = "the rules add more to it than any message can hold",
                   .code = "too_many_communities"};

@@ -19,6 +19,7 @@ class Route {
   [[nodiscard]] Slot neighbor_slot() const { return table_->neighbor_of(slot()); }
   [[nodiscard]] const Source& source() const { return table_->sources[slot()]; }
   [[nodiscard]] bool is_own() const { return slot() == local_slot; }
+  [[nodiscard]] std::optional<Relationship> giver() const { return table_->giver_of(id_); }
   // The default route that stands in while none is learned. It leads nowhere.
   [[nodiscard]] bool is_made_up() const {
     return is_own() && assessment().reach == Reach::default_route_takers;

@@ -156,6 +156,13 @@ PackedAttributes::Words PackedAttributes::large_communities() const {
   return words_.subspan(at + 1, words_for(words_[at] * sizeof(LargeCommunity)));
 }
 
+Bytes PackedAttributes::opaque() const {
+  if (!has(has_opaque)) return {};
+  const std::size_t at = offset_of_large_communities() +
+                         (has(has_large_communities) ? 1 + large_communities().size() : 0);
+  return {reinterpret_cast<const std::uint8_t*>(&words_[at + 1]), words_[at]};
+}
+
 PackedAttributes::Words PackedAttributes::communities() const {
   std::size_t at = offset_of_large_communities();
   if (has(has_large_communities)) at += 1 + words_for(words_[at] * sizeof(LargeCommunity));

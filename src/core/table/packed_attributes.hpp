@@ -39,6 +39,7 @@ class PackedAttributes {
   [[nodiscard]] Words words() const { return words_; }
   [[nodiscard]] Words communities() const;
   [[nodiscard]] Words large_communities() const;  // three words each
+  [[nodiscard]] Bytes opaque() const;
   [[nodiscard]] GivenHop next_hop(const Address& neighbor) const;
 
   // What the decision and the choice of recipients need, without unpacking.

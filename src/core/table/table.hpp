@@ -90,6 +90,11 @@ class Table {
     offers[offer].attributes().unpack(source_of(offer).address, attributes);
     if (offers[offer].is_labelled()) add_label_to(attributes, label);
   }
+  // The kind of neighbor that gave us the route. Nothing for our own.
+  [[nodiscard]] std::optional<Relationship> giver_of(OfferId offer) const {
+    const Slot source = offers[offer].source();
+    return source == local_slot ? std::nullopt : std::optional{sources[source].relationship};
+  }
   void unpack_received(OfferId offer, Attributes& attributes, Label label = {}) const {
     offers[offer].received().unpack(source_of(offer).address, attributes);
     if (offers[offer].is_labelled()) add_label_to(attributes, label);

@@ -21,7 +21,7 @@ PerFamily<std::optional<Address>> read_source_addresses(const Section& fib) {
 
 Section fib_section(const Value& value) {
   static constexpr auto keys = std::to_array<std::string_view>(
-      {"table", "protocol", "metric", "multipath", "source", "install", "discard_unused"});
+      {"table", "protocol", "metric", "multipath", "weights", "source", "install", "discard_unused"});
   return value.section(keys);
 }
 
@@ -35,6 +35,12 @@ FibConfig read_fib(const Section& section) {
     fib.metric = value->number<std::uint32_t>(1, 4'000'000'000);
   if (const auto value = section.find("multipath"))
     fib.multipath = value->number(1U, FibConfig::widest_multipath);
+  if (const auto value = section.find("weights")) {
+    static constexpr auto words = std::to_array<std::string_view>({"equal", "bandwidth"});
+    fib.weighs_by_bandwidth = value->one_of(words) == 1;
+    if (fib.weighs_by_bandwidth && fib.multipath == 1)
+      value->fail("needs multipath = 2 or more, since one route takes all the traffic");
+  }
   fib.discard_unused = section.find("discard_unused").transform(&Value::boolean);
   fib.source = read_source_addresses(section);
   return fib;

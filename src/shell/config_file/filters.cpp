@@ -211,6 +211,9 @@ Rules FilterReader::read_chain(const Section& section, Direction direction,
       chain->fail(rule->description + " sets a preference, which is never sent to another AS");
     }
   }
+  if (direction == Direction::in) {
+    for (auto& rule : rules) rule = with_giver(rule, relationship);
+  }
   return rules;
 }
 

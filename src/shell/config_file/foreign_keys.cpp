@@ -17,8 +17,7 @@ struct ForeignKey {
 constexpr auto foreign_keys = std::to_array<ForeignKey>({
     {"long_lived_graceful_restart llgr", R"(Kestrel has only "graceful_restart")"},
     {"graceful_shutdown gshut", "run `kestrelctl drain NEIGHBOR`; Kestrel always heeds the community"},
-    {"add_extended_communities remove_extended_communities set_extended_communities", "rules can test extended communities, but not change them"},
-    {"set_origin", "rules cannot change the ORIGIN attribute"},
+    {"add_extended_communities remove_extended_communities set_extended_communities", R"("add_communities" and "remove_communities" also take extended communities)"},
     {"set_communities set_community", R"(use "remove_communities" and "add_communities" together)"},
     {"allowas_in allow_local_as allow_own_as", R"(Kestrel never takes a path with its own AS; see "shared_as" and "replace_as" for the sending side)"},
     {"as_override", R"(Kestrel calls it "replace_as")"},

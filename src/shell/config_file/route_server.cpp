@@ -45,25 +45,30 @@ std::optional<std::uint32_t> parse_field(std::string_view word, Asn own) {
 }
 
 ControlForm parse_form(std::string_view text, Control control, Asn own) {
+  const std::string_view kind = text.substr(0, text.find(':'));
+  std::uint32_t subtype = 0;
+  if (is_same_word(kind, "rt")) subtype = ExtendedPattern::route_target;
+  if (is_same_word(kind, "soo") || is_same_word(kind, "ro")) subtype = ExtendedPattern::route_origin;
   std::vector<std::optional<std::uint32_t>> fields;
-  for (const auto word : std::views::split(text, ':'))
+  for (const auto word : std::views::split(text, ':') | std::views::drop(subtype != 0 ? 1 : 0))
     fields.push_back(parse_field(std::string_view{word}, own));
-  if (fields.size() != 2 && fields.size() != 3)
-    throw Error{excerpt(text) + " is not a community such as 0:PEER or RS:0:PEER"};
+  if (fields.size() != 2 && (fields.size() != 3 || subtype != 0))
+    throw Error{excerpt(text) + " is not a community such as 0:PEER, RS:0:PEER or rt:0:PEER"};
   if (!fields[0] || !fields[fields.size() - 2]) throw Error{"PEER can only be the last field"};
   if (fields.back().has_value() != (control == Control::to_nobody_else))
     throw Error{excerpt(text) + (fields.back() ? " must end with PEER" : " must not have PEER")};
-  return {control, *fields[0], fields.size() == 3 ? fields[1] : std::nullopt, fields.back()};
+  return {control, *fields[0], fields.size() == 3 ? fields[1] : std::nullopt, fields.back(), subtype};
 }
 
 // The well-known communities, 65535:x, keep their meaning.
 bool fits(const ControlForm& form) {
+  if (form.subtype != 0) return form.first <= 0xffff || form.last.value_or(0) <= 0xffff;
   return form.middle || (form.first < 0xffff && form.last.value_or(0) <= 0xffff);
 }
 
 auto find_twin(const std::vector<ControlForm>& forms, const ControlForm& form) {
   return std::ranges::find_if(forms, [&](const ControlForm& other) {
-    return other.first == form.first && other.middle == form.middle && other.last == form.last;
+    return other.first == form.first && other.middle == form.middle && other.last == form.last && other.subtype == form.subtype;
   });
 }
 
@@ -101,6 +106,7 @@ std::vector<ControlForm> read_forms(const std::optional<Section>& section, Asn o
           item.parsed([&](std::string_view text) { return parse_form(text, control, own); });
       const bool has_alias = add_aliases(item.text(), control, local_asns, aliases);
       if (!fits(form) && has_alias) continue;
+      if (!fits(form) && form.subtype != 0) item.fail("does not fit an extended community");
       if (!fits(form)) item.fail("does not fit a standard community, or is a well-known one");
       if (const auto twin = find_twin(forms, form); twin != forms.end()) {
         item.fail(fmt::format("{} already means {}", excerpt(item.text()),

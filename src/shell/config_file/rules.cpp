@@ -23,6 +23,7 @@ constexpr auto rule_keys = std::to_array<std::string_view>({
     "add_med",
     "remove_med",
     "prepend",
+    "set_origin",
     "set_next_hop",
     "remove_communities",
     "add_communities",
@@ -32,6 +33,13 @@ constexpr auto rule_keys = std::to_array<std::string_view>({
 constexpr auto aspa_words = std::to_array<std::string_view>({"valid", "invalid", "unknown"});
 constexpr auto validity_words = std::to_array<std::string_view>({"valid", "invalid", "not-found"});
 constexpr auto outcome_words = std::to_array<std::string_view>({"continue", "accept", "reject"});
+constexpr auto origin_words = std::to_array<std::string_view>({"igp", "egp", "incomplete"});
+constexpr auto giver_words = [] {
+  std::array<std::string_view, match::From::own + 1> words;
+  std::ranges::transform(neighbor_kinds, words.begin(), &NeighborKind::name);
+  words.back() = "own";
+  return words;
+}();
 
 constexpr std::uint8_t most_prepends = 32;
 constexpr std::int64_t highest_med = 0xffffffff;
@@ -116,6 +124,25 @@ Condition::Test read_extended_match(const Value& value, const RuleContext& /*con
   return has;
 }
 
+Condition::Test read_med_match(const Value& value, const RuleContext& /*context*/) {
+  match::MedIn in;
+  for (const Value& item : some_items(value)) {
+    if (item.node().is_string()) {
+      in.any_of.push_back(item.parsed(parse_number_range));
+    } else {
+      const auto med = item.number<std::uint32_t>();
+      in.any_of.push_back({med, med});
+    }
+  }
+  return in;
+}
+
+Condition::Test read_givers(const Value& value, const RuleContext& /*context*/) {
+  match::From from;
+  for (const Value& item : some_items(value)) from.any_of.at(item.one_of(giver_words)) = true;
+  return from;
+}
+
 struct ConditionSyntax {
   std::string_view key;
   Condition::Test (*read)(const Value&, const RuleContext&);
@@ -136,6 +163,8 @@ constexpr auto condition_syntaxes = std::to_array<ConditionSyntax>({
     {"all_communities", read_all_communities},
     {"extended_community", read_extended_match},
     {"next_hop", read_next_hop_match},
+    {"med", read_med_match},
+    {"from", read_givers},
 });
 
 constexpr auto condition_keys = [] {
@@ -189,6 +218,26 @@ void read_next_hop(const Value& value, Changes& changes) {
   }
 }
 
+void read_removals(const Value& value, Changes& changes) {
+  for (const Value& item : some_items(value)) {
+    item.parsed([&](std::string_view text) {
+      is_extended(text) ? parse_extended_pattern(text, changes.remove_extended)
+                        : parse_community_pattern(text, changes.remove_communities);
+    });
+  }
+}
+
+void add_extended(const ExtendedPattern& form, Changes& changes) {
+  if (form.global == peer_field || form.local == peer_field) {
+    changes.add_extended_with_peer.push_back(form);
+    return;
+  }
+  const ExtendedCommunity community = form.value().value();
+  if (is_bandwidth(community) && std::ranges::any_of(changes.add_extended, is_bandwidth))
+    throw Error{"a route can have only one bandwidth"};
+  changes.add_extended.push_back(community);
+}
+
 Changes read_changes(const Section& rule, Asn own_asn) {
   Changes changes;
   if (const auto value = rule.find("set_preference")) {
@@ -207,16 +256,17 @@ Changes read_changes(const Section& rule, Asn own_asn) {
     changes.prepend = value->number<std::uint8_t>(1, most_prepends);
   }
   if (const auto value = rule.find("set_next_hop")) read_next_hop(*value, changes);
-  if (const auto value = rule.find("remove_communities")) {
-    changes.remove_communities = read_community_set(*value);
-  }
+  if (const auto value = rule.find("set_origin"))
+    changes.origin = static_cast<Origin>(value->one_of(origin_words));
+  if (const auto value = rule.find("remove_communities")) read_removals(*value, changes);
   auto& large = changes.add_large_communities;
   for (const Value& item : rule.items("add_communities")) {
     item.parsed([&](auto text) {
+      if (is_extended(text)) return add_extended(parse_extended_community(text, own_asn), changes);
       if (names_peer(text)) return parse_community_pattern(text, changes.add_with_peer);
       parse_community(text, changes.add_communities, large);
     });
-    if (std::span{changes.add_communities}.size_bytes() + std::span{large}.size_bytes() >
+    if (std::span{changes.add_communities}.size_bytes() + std::span{large}.size_bytes() + std::span{changes.add_extended}.size_bytes() >
         most_added_bytes) {
       item.fail("these are more communities than any message can hold");
     }
@@ -283,7 +333,7 @@ std::shared_ptr<const Rule> read_ours(const Value& value, const RuleContext& con
   }
   Rule rule{.marks_as_ours = true, .description = fmt::format("ours ({})", value.location())};
   add_conditions(value, true, context, rule.conditions);
-  return std::make_shared<const Rule>(std::move(rule));
+  return with_giver(std::make_shared<const Rule>(std::move(rule)), Relationship::internal);
 }
 
 std::shared_ptr<const Rule> read_rule(const Value& value, const RuleContext& context) {

@@ -74,9 +74,10 @@ bool is_peer(std::string_view word) { return word == "PEER" || word == "peer"; }
 using CommunityFields = boost::container::static_vector<NumberRange, 3>;
 
 CommunityFields parse_community_fields(std::string_view text) {
-  if (text.starts_with("rt:") || text.starts_with("soo:")) {
+  if (is_extended(text)) {
     throw Error{excerpt(text) +
-                " is an extended community, which a rule can only test, with extended_community"};
+                " is an extended community, which only a rule's extended_community, "
+"add_communities and remove_communities take"};
   }
   const auto refuse = [&] {
     return Error{excerpt(text) +
@@ -103,6 +104,32 @@ CommunityFields parse_community_fields(std::string_view text) {
     field = *range;
   }
   return fields;
+}
+
+// What follows "bandwidth:", if it begins so.
+std::optional<std::string_view> megabits_in(std::string_view text) {
+  constexpr std::string_view word = "bandwidth:";
+  if (!boost::istarts_with(text, word)) return std::nullopt;
+  return text.substr(word.size());
+}
+
+Error bad_bandwidth(std::string_view text) {
+  return Error{excerpt(text) +
+               " is not a bandwidth: write whole megabits a second, as in bandwidth:10000"};
+}
+
+// Both forms, from any AS. Positive floats are in the order of their bits.
+void parse_bandwidth_pattern(std::string_view text, std::string_view megabits,
+                             std::vector<ExtendedPattern>& patterns) {
+  NumberRange bits;
+  if (megabits != "*") {
+    const auto range = parse_range(megabits, parse_plain_number);
+    if (!range) throw bad_bandwidth(text);
+    bits = {static_cast<std::uint32_t>(bandwidth_community({}, range->first)),
+            static_cast<std::uint32_t>(bandwidth_community({}, range->last))};
+  }
+  for (const std::uint32_t type : {0U, ExtendedPattern::non_transitive})
+    patterns.push_back({type, ExtendedPattern::link_bandwidth, {}, bits});
 }
 
 // What follows a prefix in BIRD's sets, or in RPSL (RFC 2622 §2).
@@ -193,6 +220,13 @@ NumberRange parse_asn_range(std::string_view text) {
   return *range;
 }
 
+NumberRange parse_number_range(std::string_view text) {
+  const auto range = parse_range(text, parse_plain_number);
+  if (!range)
+    throw Error{excerpt(text) + " is not a number up to 4294967295, or a span such as 0-99"};
+  return *range;
+}
+
 PathPattern parse_path_pattern(std::string_view text) {
   for (std::string_view words = trimmed(text); !words.empty();) refuse_asdot(take_word(words));
   if (text.find_first_of("^$_.+[(|") != std::string_view::npos) {
@@ -239,16 +273,40 @@ void parse_community_pattern(std::string_view text, CommunitySet& set) {
   }
 }
 
+bool is_extended(std::string_view text) {
+  return std::ranges::any_of(std::array{"rt:", "soo:", "ro:", "bandwidth:", "0x"},
+                             [&](const char* start) { return boost::istarts_with(text, start); });
+}
+
+ExtendedPattern parse_extended_community(std::string_view text, Asn own_asn) {
+  if (const auto megabits = megabits_in(text)) {
+    const std::uint32_t number = parse_plain_number(*megabits).value_or(0);
+    if (number == 0) throw bad_bandwidth(text);
+    return ExtendedPattern::exactly(bandwidth_community(own_asn, number));
+  }
+  std::vector<ExtendedPattern> forms;
+  parse_extended_pattern(text, forms);
+  const ExtendedPattern& shortest = forms.front();
+  if (shortest.global.first < shortest.global.last || shortest.local.first < shortest.local.last)
+    throw Error{excerpt(text) + " must be one community, without * or a range"};
+  return shortest;
+}
+
 void parse_extended_pattern(std::string_view text, std::vector<ExtendedPattern>& patterns) {
+  if (const auto megabits = megabits_in(text)) {
+    parse_bandwidth_pattern(text, *megabits, patterns);
+    return;
+  }
   const auto refuse = [&] {
     return Error{excerpt(text) + " is not an extended community: write rt:64500:7, " +
-                 "soo:192.0.2.1:7, or 0x and 16 hexadecimal digits"};
+                 "soo:192.0.2.1:7, bandwidth:1000, or 0x and 16 hexadecimal digits. " +
+ "Only one of two numbers may be above 65535"};
   };
   if (text.starts_with("0x")) {
     std::uint64_t value = 0;
     const auto read = std::from_chars(text.data() + 2, text.data() + text.size(), value, 16);
     if (text.size() != 18 || read.ptr != text.data() + text.size()) throw refuse();
-    patterns.push_back(ExtendedPattern::exactly(value));
+    patterns.push_back(ExtendedPattern::exactly(ExtendedCommunity{value}));
     return;
   }
   if (std::ranges::count(text, ':') != 2) throw refuse();
@@ -267,7 +325,7 @@ void parse_extended_pattern(std::string_view text, std::vector<ExtendedPattern>&
   const auto add = [&](ExtendedPattern::Type type, NumberRange global) {
     const NumberRange& short_field = type == ExtendedPattern::two_byte_as ? global : *local;
     if (short_field.first <= 0xffff)
-      patterns.push_back({type, is_target ? 2U : 3U, global, *local});
+      patterns.push_back({type, is_target ? ExtendedPattern::route_target : ExtendedPattern::route_origin, global, *local});
   };
   if (const auto address = Address::parse(owner)) {
     const std::uint32_t value = load_big_u32(address->bytes().data());

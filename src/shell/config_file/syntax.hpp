@@ -26,6 +26,8 @@ PrefixRange prefix_range(const Prefix& prefix, std::optional<unsigned> shortest,
 Asn parse_asn(std::string_view text);
 // The same, or two of them with a hyphen between.
 NumberRange parse_asn_range(std::string_view text);
+// "N" or "N-M".
+NumberRange parse_number_range(std::string_view text);
 // Words that are AS ranges, "?" for one AS, or "*" for any number of them.
 PathPattern parse_path_pattern(std::string_view text);
 
@@ -36,7 +38,11 @@ void parse_community(std::string_view text, std::vector<Community>& communities,
 bool names_peer(std::string_view text);
 // Like parse_community(), but a field may also be "*", a range or PEER.
 void parse_community_pattern(std::string_view text, CommunitySet& set);
-// Adds "rt:64500:7", "soo:192.0.2.1:*" or "0x" and 16 digits. A number is as above.
+// Whether it is meant as an extended community.
+bool is_extended(std::string_view text);
+// One such, but perhaps for PEER in a field. A bandwidth names `own_asn`.
+ExtendedPattern parse_extended_community(std::string_view text, Asn own_asn);
+// Adds "rt:64500:7", "soo:192.0.2.1:*", "bandwidth:100", or "0x" and 16 digits. A number is as above.
 void parse_extended_pattern(std::string_view text, std::vector<ExtendedPattern>& patterns);
 
 }  // namespace kestrel::config

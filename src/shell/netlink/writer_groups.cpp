@@ -26,7 +26,8 @@ std::vector<nexthop_grp> entries_of(const NexthopRequest& group, const Buckets& 
             group_entry(group.backup, 4)};
   }
   std::vector<nexthop_grp> entries;
-  std::ranges::transform(group.ecmp_set, weights_for(buckets, group.ecmp_set.size()),
+  const auto weigh = group.weights.empty() ? weights_for : exact_weights_for;
+  std::ranges::transform(group.ecmp_set, weigh(buckets, group.ecmp_set.size()),
                          std::back_inserter(entries), group_entry);
   if (group.backup != no_nexthop) entries.push_back(group_entry(group.backup, backup_weight));
   return entries;
@@ -51,7 +52,7 @@ int Writer::write_group(const NexthopRequest& wanted) {
       wanted.model != no_nexthop && !is_created(wanted.id) && is_created(wanted.filler);
   Buckets buckets = is_modeled ? buckets_from_model(wanted) : Buckets{};
   if (buckets.empty()) {
-    buckets = deal_buckets(Buckets(sharers == 1 ? 1 : usual_buckets, no_owner), sharers);
+    buckets = deal_buckets(Buckets(sharers == 1 ? 1 : usual_buckets, no_owner), sharers, {}, {wanted.weights});
     std::ranges::reverse(buckets);  // as Linux deals them
   } else {
     for (const std::vector<WeightedMember>& step : steps_to(buckets)) {
@@ -100,7 +101,7 @@ Buckets Writer::buckets_from_model(const NexthopRequest& wanted) {
       if (owners[index] != dealt->second[index]) loose.push_back(index);
     }
   }
-  return deal_buckets(std::move(buckets), wanted.ecmp_set.size(), loose);
+  return deal_buckets(std::move(buckets), wanted.ecmp_set.size(), loose, {wanted.weights, wanted.is_reweighed});
 }
 
 std::vector<NexthopId> Writer::bucket_owners(NexthopId group) try {

@@ -1,5 +1,8 @@
 #include "shell/control/commands/explain.hpp"
 
+#include <numeric>
+
+#include "core/fib/weights.hpp"
 #include "core/router/host_routes.hpp"
 #include "shell/control/commands/arguments.hpp"
 #include "shell/control/commands/deciding_rule.hpp"
@@ -80,6 +83,17 @@ Routes ecmp_set_of(const Router& router, const Entry& entry) {
   return ecmp_set.size() > 1 ? ecmp_set : Routes{};
 }
 
+// For a route that shares the traffic.
+std::string share_of(const Router& router, const Routes& ecmp_set, Route route) {
+  std::string even = fmt::format("; carries 1/{} of the traffic", ecmp_set.size());
+  if (!router.config().fib->weighs_by_bandwidth) return even;
+  const Bandwidths all = bandwidths_of(ecmp_set, &Route::offer);
+  if (all.empty()) return even + ", since not every route has a bandwidth";
+  const double its = all[std::ranges::find(ecmp_set, route) - ecmp_set.begin()];
+  return fmt::format("; carries {:.0f}% of the traffic, for its bandwidth of {:.7g} Mbit/s",
+                     100 * its / std::accumulate(all.begin(), all.end(), 0.0), its / bytes_in_a_megabit);
+}
+
 std::string reason_for(const Router& router, const Entry& entry, Route route) {
   Attributes received;
   entry.unpack_received(route, received);
@@ -133,7 +147,7 @@ std::string list_offers(const Router& router, const Entry& entry, bool json,
     const bool is_best = route == entry.installed();
     const bool shares = std::ranges::find(ecmp_set, route) != ecmp_set.end();
     std::string reason = reason_for(router, entry, route);
-    if (shares) reason += fmt::format("; carries 1/{} of the traffic", ecmp_set.size());
+    if (shares) reason += share_of(router, ecmp_set, route);
     const Neighbor* neighbor = router.neighbor_at(route.slot());
     const Record name = neighbor != nullptr ? Record(neighbor->config().name) : Record{};
     entry.unpack(route, attributes);
