@@ -11,7 +11,7 @@ from harness.isp import FullIsp
 from harness.network import Network, enter_user_namespace
 from harness.peers.frr_suite import DEBIAN_FRR
 
-from . import bfd_load, distant, failover, install, other_make, paths, withdrawal
+from . import bfd_load, distant, failover, farm, install, other_make, paths, withdrawal
 from .subjects import BirdSubject, FrrSubject, KestrelSubject, Subject
 from .testbed import Table, Testbed, logs_only_on_failure, set_sysctl
 
@@ -74,6 +74,14 @@ def run_withdrawal(options: argparse.Namespace) -> None:
         with logs_only_on_failure():
             result = withdrawal.measure(options.routes)
         print(result, flush=True)
+
+
+def run_farm(options: argparse.Namespace) -> None:
+    for _ in range(options.runs):
+        with logs_only_on_failure(), Network() as network:
+            filled, left, returned = farm.measure(network)
+        print(f"all come {filled:.1f} s, one withdraws {left:.1f} s, it returns {returned:.1f} s",
+              flush=True)
 
 
 Runs = list[origins.Run]
@@ -165,6 +173,8 @@ def main() -> None:
         command.add_argument("--routes", type=int, default=900_000)
         command.add_argument("--routers", nargs="+", default=["kestrel", "bird"],
                              help="kestrel, or the name or path of a BIRD")
+
+    commands.add_parser("farm", help=farm.__doc__).set_defaults(run=run_farm)
 
     command = commands.add_parser("bfd", help=bfd_load.__doc__)
     command.set_defaults(run=run_bfd)

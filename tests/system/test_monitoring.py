@@ -37,7 +37,7 @@ def two_neighbors(kestrel: Kestrel, network: Network) -> tuple[Speaker, Speaker]
 
 def test_metrics_pass_promtool_and_follow_reloads(network: Network) -> None:
     kestrel = Kestrel(network)
-    two_neighbors(kestrel, network)
+    _, provider = two_neighbors(kestrel, network)
     with pytest.raises(ConnectionRefusedError):
         fetch(kestrel.host, 9179)
     kestrel.more_config = '[metrics]\nlisten = "127.0.0.1:9179"\n'
@@ -54,7 +54,20 @@ def test_metrics_pass_promtool_and_follow_reloads(network: Network) -> None:
     assert {"kestrel_routes 5", "kestrel_last_reload_successful 1",
             "kestrel_last_resort_withdrawals_total 0",
             f"kestrel_neighbor_up{carrier} 1", f"kestrel_neighbor_received_prefixes{carrier} 3",
-            f"kestrel_neighbor_accepted_prefixes{carrier} 2"} <= set(text.splitlines())
+            f"kestrel_neighbor_accepted_prefixes{carrier} 2",
+            f"kestrel_neighbor_rejected_prefixes{carrier} 1",
+            f"kestrel_neighbor_malformed_updates_total{carrier} 0",
+            f'kestrel_neighbor_family_received_prefixes{carrier[:-1]},family="ipv4"}} 3',
+            'kestrel_family_routes{family="ipv4"} 3',
+            'kestrel_family_routes{family="ipv6"} 2'} <= set(text.splitlines())
+    values = dict(line.split() for line in text.splitlines() if not line.startswith("#"))
+    version = kestrel.ctl("--version").split()[-1]
+    assert values[f'kestrel_build_info{{version="{version}"}}'] == "1"
+    assert 2**19 < float(values["kestrel_memory_resident_bytes"]) < float(
+        values["kestrel_memory_limit_bytes"])
+    provider.announce(A, more={wire.ORIGIN: b"\7"})
+    wait_for(lambda: f"kestrel_neighbor_malformed_updates_total{carrier} 1\n"
+             in fetch(kestrel.host, 9179)[1], "a count of the malformed UPDATE")
 
     kestrel.more_config = '[metrics]\nlisten = "127.0.0.1:9180"\n'
     kestrel.write_config()

@@ -29,8 +29,8 @@ void ChangeFeed::publish(std::span<const Decision> decisions) {
     if (before == after) continue;
     const unsigned count = table_.rows.size_of(row);
     changes_ += count;
-    installed_ += before == OfferId::none ? count : 0;
-    installed_ -= after == OfferId::none ? count : 0;
+    if (before == OfferId::none) installed_[family_of(after)] += count;
+    if (after == OfferId::none) installed_[family_of(before)] -= count;
     const OfferId its =
         before == OfferId::none ? before : table_.offer_of(table_.offers.source_of(before), row);
     if (before != change.before || after != change.after || its != successor) tell();

@@ -38,7 +38,8 @@ class ChangeFeed {
   }
   [[nodiscard]] PrefixMask ids_in_use(PageId page) const;
 
-  [[nodiscard]] std::size_t installed_count() const { return installed_; }
+  [[nodiscard]] std::size_t installed_count() const { return installed_.ipv4 + installed_.ipv6; }
+  [[nodiscard]] std::size_t installed_count(Family family) const { return installed_[family]; }
   [[nodiscard]] std::uint64_t change_count() const { return changes_; }
   void set_change_count(std::uint64_t count) { changes_ = count; }
 
@@ -47,7 +48,7 @@ class ChangeFeed {
   std::vector<TableObserver*> observers_;
   std::optional<bool> are_offers_followed_;
   std::vector<PrefixGroup> groups_;
-  std::size_t installed_ = 0;
+  PerFamily<std::size_t> installed_{};
   std::uint64_t changes_ = 0;
 };
 

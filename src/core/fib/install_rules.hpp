@@ -21,7 +21,8 @@ class InstallRules {
     return filter_ ? judge_each(selection, choice) : 0;
   }
   // The same for prefixes whose route has these attributes, with its preference in `local_pref`.
-  PrefixMask declined(std::span<const Prefix> by_place, PrefixMask places, const Attributes& route, Giver giver);
+  PrefixMask declined(std::span<const Prefix> by_place, PrefixMask places, const Attributes& route,
+                      Giver giver);
   std::optional<std::string_view> rule_against(const Selection& selection, PrefixId id);
 
  private:

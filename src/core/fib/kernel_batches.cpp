@@ -84,11 +84,11 @@ std::optional<PathId> KernelTable::wanted_path(const Choice& choice, PathId befo
   const std::optional<Route> backup = forwardable_backup(choice, config_.multipath);
   if (best->source().state == SourceState::doubted && backup && backup->source().is_usable())
     return std::nullopt;
-  const Bandwidths bandwidths = config_.weighs_by_bandwidth
-                                    ? bandwidths_of(choice.ecmp_set(config_.multipath), &Route::offer)
-                                    : Bandwidths{};
+  const Bandwidths bandwidths =
+      config_.weighs_by_bandwidth ? bandwidths_of(choice.ecmp_set(config_.multipath), &Route::offer)
+                                  : Bandwidths{};
   const PathId path = pool_.path_for(wanted_hops(choice), backup.transform(next_hop_of),
-                                     branches_.find(*best, backup), before, {bandwidths.data(), bandwidths.size()});
+                                     branches_.find(*best, backup), before, bandwidths);
   return path == PathId::none ? std::nullopt : std::optional{path};
 }
 

@@ -104,7 +104,8 @@ std::shared_ptr<const NextHopCosts> KernelTable::source_up(Slot source,
                                                            const SessionConfig& neighbor) {
   note_session(source, &neighbor);
   guarded_[source] = std::make_shared<GuardedPrefixes>(
-      [this, giver = neighbor.relationship](const Prefix& prefix, const Attributes& route, bool discards) {
+      [this, giver = neighbor.relationship](const Prefix& prefix, const Attributes& route,
+                                            bool discards) {
         // As in keep_out(), what `install` declines takes nothing.
         return takes_a_neighbor(prefix, route, discards) &&
                InstallRules{install_}.declined({&prefix, 1}, bit(0), route, giver) == 0;

@@ -77,7 +77,7 @@ class NexthopPool {
   // has one for each of `ecmp_set`.
   PathId path_for(const OfferedHops& ecmp_set, const std::optional<OfferedHop>& backup,
                   Branch branch, PathId before = PathId::none,
- std::span<const float> bandwidths = {});
+                  std::span<const float> bandwidths = {});
   void retain(PathId id) {
     ++at(id).users;
     ++changes_since_review_;
@@ -198,7 +198,8 @@ class NexthopPool {
     }
     bool operator<(const Team& other) const {
       return std::tie(ecmp_size, branch, is_inline, all, weights, layout) <
-             std::tie(other.ecmp_size, other.branch, other.is_inline, other.all, other.weights, other.layout);
+             std::tie(other.ecmp_size, other.branch, other.is_inline, other.all, other.weights,
+                      other.layout);
     }
   };
   enum class Tip : std::uint8_t { none, asked, done };
@@ -226,7 +227,8 @@ class NexthopPool {
   [[nodiscard]] const Path& at(PathId id) const { return paths_[std::to_underlying(id)]; }
   std::shared_ptr<Hop> hop_for(const OfferedHop& name);
   Team team_for(const std::shared_ptr<Hop>& best, const OfferedHops& ecmp_set,
-                const std::optional<OfferedHop>& backup, std::span<const float> bandwidths, bool may_add_hops);
+                const std::optional<OfferedHop>& backup, std::span<const float> bandwidths,
+                bool may_add_hops);
   Slot payer_among(const OfferedHops& ecmp_set, const std::optional<OfferedHop>& backup);
   PathId add_path(const Team& hops, Slot payer, Descent descent);
   bool has_room(std::size_t used, std::size_t most);
@@ -237,7 +239,7 @@ class NexthopPool {
   bool review_crowding();
   void let_small_objects_linger(const std::vector<std::shared_ptr<Hop>>& lost);
   void leave_groups(const std::shared_ptr<Hop>& hop, std::span<const PathId> groups);
-  Hop& split_off(const std::shared_ptr<Hop>& hop, NexthopId Hop::* object,
+  Hop& split_off(const std::shared_ptr<Hop>& hop, NexthopId Hop::*object,
                  std::span<const PathId> paths);
   bool retire_small_objects(const std::vector<std::shared_ptr<Hop>>& moved);
   bool drop_inline_path(const std::shared_ptr<Hop>& hop);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <functional>
 
@@ -11,7 +10,7 @@
 
 namespace kestrel {
 
-using Bandwidths = boost::container::small_vector<float, 4>;
+using Bandwidths = std::vector<float>;
 
 // One for each route, in bytes a second. Empty if any lacks it.
 Bandwidths bandwidths_of(const auto& ecmp_set, const auto& offer_of) {

@@ -4,10 +4,10 @@
 
 #include <ranges>
 
-#include "core/fib/weights.hpp"
 #include "core/add_path/path_choice.hpp"
 #include "core/add_path/spare_rank.hpp"
 #include "core/decision/best_path.hpp"
+#include "core/fib/weights.hpp"
 #include "core/output/steering.hpp"
 #include "core/router/higher_limit.hpp"
 
@@ -414,7 +414,8 @@ void Forecast::count_sharing(const Choice& live, PrefixMask prefixes, Slot winne
   };
   const Routes before = live.ecmp_set(most_before);
   if (!std::ranges::equal(before, after, {}, &Route::slot, source_at) ||
-      weights(router_.config(), before, &Route::offer) != weights(*settings_.config, after, offer_at)) {
+      weights(router_.config(), before, &Route::offer) !=
+          weights(*settings_.config, after, offer_at)) {
     shared_differently_ += count_bits(prefixes);
   }
 }
@@ -430,7 +431,8 @@ void Forecast::count_kernel_routes(const Sample& sample, PrefixMask prefixes,
     if (assessment.is_served) return 0;
     routes.table().unpack(best, attributes_);
     attributes_.local_pref = assessment.preference;
-    return prefixes & ~rules.declined(sample.prefixes, prefixes, attributes_, routes.table().giver_of(best));
+    return prefixes &
+           ~rules.declined(sample.prefixes, prefixes, attributes_, routes.table().giver_of(best));
   };
   const PrefixMask before = taken(before_, install_before_);
   const PrefixMask after = taken(after_, install_after_);

@@ -203,8 +203,9 @@ bool ClientRules::passes(const SharedScreen& screen, Route& route) {
   const Offer stored = table_.offers[route.offer];
   const auto holds = [&](const Condition* condition) {
     const Attributes& attributes = attributes_of(route);
-    return condition->holds_for(attributes, table_.sources[local_slot].asn,
-                                {.learned_next_hop = &attributes.next_hop, .giver = table_.giver_of(route.offer)});
+    return condition->holds_for(
+        attributes, table_.sources[local_slot].asn,
+        {.learned_next_hop = &attributes.next_hop, .giver = table_.giver_of(route.offer)});
   };
   // Only a client's route reaches the filter with all its communities.
   if (!std::ranges::all_of(tests.on_path, holds) ||

@@ -306,8 +306,9 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
 
 Verdict ExportedRoute::apply_filter(const ExportProfile& profile, PrefixClass prefix_class) {
   past_.learned_next_hop = &received_next_hop_;
-  const Verdict verdict =
-      profile.filter ? profile.filter->apply_to_stored(attributes_, prefix_class, past_) : Verdict{};
+  const Verdict verdict = profile.filter
+                              ? profile.filter->apply_to_stored(attributes_, prefix_class, past_)
+                              : Verdict{};
   if (profile.draining) attributes_.add(Community::graceful_shutdown);  // RFC 8326 §4
   return verdict;
 }

@@ -139,8 +139,9 @@ void RuleTests::try_attributes(const Table& table, OfferId offer, Label label, S
     if ((test.users & users) == 0 || std::exchange(test.tried_at, trial_) == trial_) return;
     if (test.condition != nullptr) {
       if (!std::exchange(is_unpacked, true)) table.unpack(offer, route_, label);
-      if (test.condition->holds_for(route_, own_asn, {.learned_next_hop = &route_.next_hop, .giver = table.giver_of(offer)}) !=
-          test.condition->expected)
+      if (test.condition->holds_for(route_, own_asn,
+                                    {.learned_next_hop = &route_.next_hop,
+                                     .giver = table.giver_of(offer)}) != test.condition->expected)
         return;
     }
     note_hit(id);

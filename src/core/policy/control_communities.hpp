@@ -56,7 +56,8 @@ class ControlCommunities {
   }
   [[nodiscard]] std::optional<ControlOrder> read(ExtendedCommunity community) const {
     const auto [type, subtype, global, local] = ExtendedPattern::exactly(community);
-    if (subtype == 0 || (type != ExtendedPattern::two_byte_as && type != ExtendedPattern::four_byte_as))
+    if (subtype == 0 ||
+        (type != ExtendedPattern::two_byte_as && type != ExtendedPattern::four_byte_as))
       return std::nullopt;
     return read(global.first, std::nullopt, local.first, subtype);
   }
@@ -65,16 +66,19 @@ class ControlCommunities {
     const auto is_control = [this](const auto& community) { return read(community).has_value(); };
     return std::ranges::any_of(route.communities, is_control) ||
            std::ranges::any_of(route.large_communities, is_control) ||
- (has_extended_ && std::ranges::any_of(extended_communities_in(route.opaque), is_control));
+           (has_extended_ &&
+            std::ranges::any_of(extended_communities_in(route.opaque), is_control));
   }
   bool operator==(const ControlCommunities&) const = default;
 
  private:
   [[nodiscard]] std::optional<ControlOrder> read(std::uint32_t first,
                                                  std::optional<std::uint32_t> middle,
-                                                 std::uint32_t last, std::uint32_t subtype = 0) const {
+                                                 std::uint32_t last,
+                                                 std::uint32_t subtype = 0) const {
     for (const ControlForm& form : forms_) {
-      if (form.first == first && form.middle == middle && form.subtype == subtype && form.last.value_or(last) == last)
+      if (form.first == first && form.middle == middle && form.subtype == subtype &&
+          form.last.value_or(last) == last)
         return ControlOrder{form.control, Asn{last}};
     }
     return std::nullopt;

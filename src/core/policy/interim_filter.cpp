@@ -66,7 +66,8 @@ class InterimFilter final : public Filter {
     };
     return judge(attributes, prefix_class, run);
   }
-  Verdict apply_to_stored(Attributes& attributes, PrefixClass prefix_class, RoutePast past) const override {
+  Verdict apply_to_stored(Attributes& attributes, PrefixClass prefix_class,
+                          RoutePast past) const override {
     const auto run = [&](const Filter& filter, Attributes& route, PrefixClass its) {
       return filter.apply_to_stored(route, its, past);
     };

@@ -63,7 +63,8 @@ bool CommunitySet::contains(const LargeCommunity& community) const {
 
 ExtendedPattern ExtendedPattern::exactly(ExtendedCommunity community) {
   const auto bits = [&](unsigned shift, unsigned count) {
-    return static_cast<std::uint32_t>((std::to_underlying(community) >> shift) & ((std::uint64_t{1} << count) - 1));
+    return static_cast<std::uint32_t>((std::to_underlying(community) >> shift) &
+                                      ((std::uint64_t{1} << count) - 1));
   };
   const std::uint32_t type = bits(56, 8);
   const unsigned local_bits = type == ipv4_address || type == four_byte_as ? 16 : 32;
@@ -76,7 +77,8 @@ std::optional<ExtendedCommunity> ExtendedPattern::value(Asn peer) const {
   const auto number = [peer](NumberRange field) -> std::uint64_t {
     return field == peer_field ? std::to_underlying(peer) : field.first;
   };
-  const std::uint64_t fitting = type == two_byte_as && number(global) > 0xffff ? std::uint32_t{four_byte_as} : type;
+  const std::uint64_t fitting =
+      type == two_byte_as && number(global) > 0xffff ? std::uint32_t{four_byte_as} : type;
   const unsigned local_bits = fitting == ipv4_address || fitting == four_byte_as ? 16 : 32;
   if (number(local) >> local_bits != 0) return std::nullopt;
   return ExtendedCommunity{fitting << 56 | std::uint64_t{subtype} << 48 |

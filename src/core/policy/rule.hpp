@@ -97,11 +97,11 @@ struct From {
 }  // namespace match
 
 struct Condition {
-  using Test = std::variant<match::PrefixIn, match::RpkiState, match::Path, match::PathContains,
-                            match::FartherAs, match::FirstAs, match::OriginAs,
-                            match::PathLongerThan, match::HasCommunity, match::HasAllCommunities,
-                            match::HasExtendedCommunity, match::AspaState, match::NextHopIn,
- match::MedIn, match::From>;
+  using Test =
+      std::variant<match::PrefixIn, match::RpkiState, match::Path, match::PathContains,
+                   match::FartherAs, match::FirstAs, match::OriginAs, match::PathLongerThan,
+                   match::HasCommunity, match::HasAllCommunities, match::HasExtendedCommunity,
+                   match::AspaState, match::NextHopIn, match::MedIn, match::From>;
 
   Test test;
   bool expected = true;  // false for `unless`
@@ -143,10 +143,9 @@ struct Changes {
   }
   [[nodiscard]] bool empty() const {
     return !preference && !touches_med() && add_with_peer.empty() && !origin &&
-           remove_extended.empty() && !adds_extended() &&
-           prepend == 0 && remove_communities.empty() && add_communities.empty() &&
-           add_large_communities.empty() && drop_attributes.empty() &&
-           next_hop == NextHopChoice::usual;
+           remove_extended.empty() && !adds_extended() && prepend == 0 &&
+           remove_communities.empty() && add_communities.empty() && add_large_communities.empty() &&
+           drop_attributes.empty() && next_hop == NextHopChoice::usual;
   }
 };
 

@@ -133,7 +133,8 @@ class RuleFilter final : public Filter {
   Verdict apply(Attributes& attributes, PrefixClass prefix_class) const override {
     return run(attributes, prefix_class, {});
   }
-  Verdict apply_to_stored(Attributes& attributes, PrefixClass prefix_class, RoutePast past) const override {
+  Verdict apply_to_stored(Attributes& attributes, PrefixClass prefix_class,
+                          RoutePast past) const override {
     return run(attributes, prefix_class, past);
   }
 

@@ -527,6 +527,7 @@ std::expected<void, Notification> Neighbor::catalog_message_received(Bytes body,
 
 std::expected<Update*, Notification> Neighbor::decode(Bytes body, Instant now) {
   auto update = parts_.decoder.decode(body, session_.established()->agreement.dialect);
+  if (!update || !(*update)->fault.empty()) ++history_.malformed_updates;
   if (update && !(*update)->fault.empty() && complaints_.allow(now)) log_malformed(**update, body);
   return update;
 }

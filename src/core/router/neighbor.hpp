@@ -106,6 +106,7 @@ struct NeighborHistory {
   std::uint64_t suspicions = 0;
   std::optional<Instant> last_suspect;
   std::uint64_t updates_received = 0;
+  std::uint64_t malformed_updates = 0;
   OutputCounters sent;
 
   void carry(auto& archive) {
@@ -118,6 +119,7 @@ struct NeighborHistory {
     archive("suspicions?", suspicions);
     archive("last suspect?", last_suspect);
     archive("updates received?", updates_received);
+    archive("malformed updates?", malformed_updates);
     archive("updates sent?", sent.updates);
     archive("prefixes sent?", sent.prefixes);
   }

@@ -76,6 +76,9 @@ class Router {
   [[nodiscard]] std::size_t route_count() const {
     return parts_.rib.installer().feed().installed_count();
   }
+  [[nodiscard]] std::size_t route_count(Family family) const {
+    return parts_.rib.installer().feed().installed_count(family);
+  }
   [[nodiscard]] std::uint64_t change_count() const {
     return parts_.rib.installer().feed().change_count();
   }

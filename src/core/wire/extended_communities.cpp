@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "core/wire/attribute_encoder.hpp"
+#include "core/wire/open.hpp"
 
 namespace kestrel {
 
@@ -39,14 +40,15 @@ bool set_extended_communities(std::vector<std::uint8_t>& opaque,
   thread_local Buffer encoded;
   encoded.clear();
   if (!value.empty()) encode({flags, type, value}, encoded);
-  const auto at = [&](std::size_t offset) { return std::next(opaque.begin(), std::ptrdiff_t(offset)); };
+  const auto at = [&](std::size_t offset) {
+    return std::next(opaque.begin(), std::ptrdiff_t(offset));
+  };
   opaque.insert(opaque.erase(at(start), at(end)), encoded.bytes().begin(), encoded.bytes().end());
   return true;
 }
 
 ExtendedCommunity bandwidth_community(Asn asn, std::uint32_t megabits) {
-  constexpr std::uint64_t as_trans = 23456;  // RFC 6793
-  const std::uint64_t owner = std::to_underlying(asn) > 0xffff ? as_trans : std::to_underlying(asn);
+  const std::uint64_t owner = std::to_underlying(asn > Asn{0xffff} ? as_trans : asn);
   const auto bytes = static_cast<float>(double{bytes_in_a_megabit} * megabits);
   return ExtendedCommunity{0x0004ULL << 48 | owner << 32 | std::bit_cast<std::uint32_t>(bytes)};
 }

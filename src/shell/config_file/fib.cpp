@@ -20,8 +20,9 @@ PerFamily<std::optional<Address>> read_source_addresses(const Section& fib) {
 }  // namespace
 
 Section fib_section(const Value& value) {
-  static constexpr auto keys = std::to_array<std::string_view>(
-      {"table", "protocol", "metric", "multipath", "weights", "source", "install", "discard_unused"});
+  static constexpr auto keys =
+      std::to_array<std::string_view>({"table", "protocol", "metric", "multipath", "weights",
+                                       "source", "install", "discard_unused"});
   return value.section(keys);
 }
 

@@ -48,7 +48,8 @@ ControlForm parse_form(std::string_view text, Control control, Asn own) {
   const std::string_view kind = text.substr(0, text.find(':'));
   std::uint32_t subtype = 0;
   if (is_same_word(kind, "rt")) subtype = ExtendedPattern::route_target;
-  if (is_same_word(kind, "soo") || is_same_word(kind, "ro")) subtype = ExtendedPattern::route_origin;
+  if (is_same_word(kind, "soo") || is_same_word(kind, "ro"))
+    subtype = ExtendedPattern::route_origin;
   std::vector<std::optional<std::uint32_t>> fields;
   for (const auto word : std::views::split(text, ':') | std::views::drop(subtype != 0 ? 1 : 0))
     fields.push_back(parse_field(std::string_view{word}, own));
@@ -57,7 +58,8 @@ ControlForm parse_form(std::string_view text, Control control, Asn own) {
   if (!fields[0] || !fields[fields.size() - 2]) throw Error{"PEER can only be the last field"};
   if (fields.back().has_value() != (control == Control::to_nobody_else))
     throw Error{excerpt(text) + (fields.back() ? " must end with PEER" : " must not have PEER")};
-  return {control, *fields[0], fields.size() == 3 ? fields[1] : std::nullopt, fields.back(), subtype};
+  return {control, *fields[0], fields.size() == 3 ? fields[1] : std::nullopt, fields.back(),
+          subtype};
 }
 
 // The well-known communities, 65535:x, keep their meaning.
@@ -68,7 +70,8 @@ bool fits(const ControlForm& form) {
 
 auto find_twin(const std::vector<ControlForm>& forms, const ControlForm& form) {
   return std::ranges::find_if(forms, [&](const ControlForm& other) {
-    return other.first == form.first && other.middle == form.middle && other.last == form.last && other.subtype == form.subtype;
+    return other.first == form.first && other.middle == form.middle && other.last == form.last &&
+           other.subtype == form.subtype;
   });
 }
 

@@ -266,7 +266,8 @@ Changes read_changes(const Section& rule, Asn own_asn) {
       if (names_peer(text)) return parse_community_pattern(text, changes.add_with_peer);
       parse_community(text, changes.add_communities, large);
     });
-    if (std::span{changes.add_communities}.size_bytes() + std::span{large}.size_bytes() + std::span{changes.add_extended}.size_bytes() >
+    if (std::span{changes.add_communities}.size_bytes() + std::span{large}.size_bytes() +
+            std::span{changes.add_extended}.size_bytes() >
         most_added_bytes) {
       item.fail("these are more communities than any message can hold");
     }

@@ -77,7 +77,7 @@ CommunityFields parse_community_fields(std::string_view text) {
   if (is_extended(text)) {
     throw Error{excerpt(text) +
                 " is an extended community, which only a rule's extended_community, "
-"add_communities and remove_communities take"};
+                "add_communities and remove_communities take"};
   }
   const auto refuse = [&] {
     return Error{excerpt(text) +
@@ -300,7 +300,7 @@ void parse_extended_pattern(std::string_view text, std::vector<ExtendedPattern>&
   const auto refuse = [&] {
     return Error{excerpt(text) + " is not an extended community: write rt:64500:7, " +
                  "soo:192.0.2.1:7, bandwidth:1000, or 0x and 16 hexadecimal digits. " +
- "Only one of two numbers may be above 65535"};
+                 "Only one of two numbers may be above 65535"};
   };
   if (text.starts_with("0x")) {
     std::uint64_t value = 0;
@@ -325,7 +325,9 @@ void parse_extended_pattern(std::string_view text, std::vector<ExtendedPattern>&
   const auto add = [&](ExtendedPattern::Type type, NumberRange global) {
     const NumberRange& short_field = type == ExtendedPattern::two_byte_as ? global : *local;
     if (short_field.first <= 0xffff)
-      patterns.push_back({type, is_target ? ExtendedPattern::route_target : ExtendedPattern::route_origin, global, *local});
+      patterns.push_back({type,
+                          is_target ? ExtendedPattern::route_target : ExtendedPattern::route_origin,
+                          global, *local});
   };
   if (const auto address = Address::parse(owner)) {
     const std::uint32_t value = load_big_u32(address->bytes().data());

@@ -42,7 +42,8 @@ void parse_community_pattern(std::string_view text, CommunitySet& set);
 bool is_extended(std::string_view text);
 // One such, but perhaps for PEER in a field. A bandwidth names `own_asn`.
 ExtendedPattern parse_extended_community(std::string_view text, Asn own_asn);
-// Adds "rt:64500:7", "soo:192.0.2.1:*", "bandwidth:100", or "0x" and 16 digits. A number is as above.
+// Adds "rt:64500:7", "soo:192.0.2.1:*", "bandwidth:100", or "0x" and 16 digits. A number is as
+// above.
 void parse_extended_pattern(std::string_view text, std::vector<ExtendedPattern>& patterns);
 
 }  // namespace kestrel::config

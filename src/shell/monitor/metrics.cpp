@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "shell/io/memory.hpp"
 #include "shell/io/unix_time.hpp"
 
 namespace kestrel::monitor {
@@ -23,7 +24,7 @@ class Exposition {
   explicit Exposition(const Router& router) : router_{router} {
     for (const auto& neighbor : router.neighbors()) {
       const NeighborConfig& config = neighbor->config();
-      labels_.push_back(fmt::format(R"({{neighbor="{}",asn="{}",relationship="{}"}})",
+      labels_.push_back(fmt::format(R"(neighbor="{}",asn="{}",relationship="{}")",
                                     label_value(config.name), std::to_underlying(neighbor->asn()),
                                     to_string(config.session.relationship)));
     }
@@ -38,8 +39,33 @@ class Exposition {
                 const std::function<double(const Neighbor&)>& value_of) {
     describe(name, help);
     for (std::size_t i = 0; i < labels_.size(); ++i) {
-      text += fmt::format("kestrel_{}{} {}\n", name, labels_[i], value_of(*router_.neighbors()[i]));
+      text +=
+          fmt::format("kestrel_{}{{{}}} {}\n", name, labels_[i], value_of(*router_.neighbors()[i]));
     }
+  }
+
+  void add_families(std::string_view name, std::string_view help,
+                    const std::function<double(Family)>& value_of) {
+    describe(name, help);
+    for (const Family family : all_families)
+      text += fmt::format("kestrel_{}{{family=\"{}\"}} {}\n", name, to_string(family),
+                          value_of(family));
+  }
+
+  void add_each_by_family(std::string_view name, std::string_view help,
+                          const std::function<double(const Neighbor&, Family)>& value_of) {
+    describe(name, help);
+    for (std::size_t i = 0; i < labels_.size(); ++i) {
+      for (const Family family : all_families) {
+        text += fmt::format("kestrel_{}{{{},family=\"{}\"}} {}\n", name, labels_[i],
+                            to_string(family), value_of(*router_.neighbors()[i], family));
+      }
+    }
+  }
+
+  void add_version() {
+    describe("build_info", "Always 1, with the running version as a label.");
+    text += "kestrel_build_info{version=\"" KESTREL_VERSION "\"} 1\n";
   }
 
   void add_servers(std::string_view name, std::string_view help, const PerServer& values) {
@@ -85,6 +111,8 @@ void add_sessions(Exposition& out) {
                [](const Neighbor& of) { return in_seconds(of.session().latest_keepalive()); });
   out.add_each("neighbor_updates_received_total", "UPDATE messages from it.",
                [](const Neighbor& of) { return of.history().updates_received; });
+  out.add_each("neighbor_malformed_updates_total", "Those of them that were malformed.",
+               [](const Neighbor& of) { return of.history().malformed_updates; });
   out.add_each("neighbor_updates_sent_total", "UPDATE messages to it.",
                [](const Neighbor& of) { return of.history().sent.updates; });
 }
@@ -92,6 +120,10 @@ void add_sessions(Exposition& out) {
 void add_prefixes(const std::vector<std::size_t>& backlogs, Exposition& out) {
   out.add_each("neighbor_received_prefixes", "Prefixes that it offers.", &Neighbor::received);
   out.add_each("neighbor_accepted_prefixes", "Those that pass import.", &Neighbor::accepted);
+  out.add_each("neighbor_rejected_prefixes", "Those that do not.",
+               [](const Neighbor& of) { return of.received() - of.accepted(); });
+  out.add_each_by_family("neighbor_family_received_prefixes",
+                         "Those of each family that it offers.", &Neighbor::received_of);
   out.add_each("neighbor_stale_prefixes", "Those that are kept from before its graceful restart.",
                &Neighbor::stale);
   out.add_each("neighbor_prefix_limit", "The most that it may offer.",
@@ -113,6 +145,8 @@ void add_prefixes(const std::vector<std::size_t>& backlogs, Exposition& out) {
 std::string format_metrics(const Router& router, const DaemonHealth& health) {
   Exposition out{router};
   out.add("routes", "Installed routes.", router.route_count());
+  out.add_families("family_routes", "Those of each family.",
+                   [&](Family family) { return router.route_count(family); });
   out.add("route_changes_total", "Changes to installed routes.", router.change_count());
   out.add("last_resort_withdrawals_total",
           "Prefixes withdrawn from a neighbor because their backup could not be sent in time.",
@@ -141,6 +175,11 @@ std::string format_metrics(const Router& router, const DaemonHealth& health) {
     out.add("kernel_leftover_routes",
             "Routes from before our restart that nobody has offered since.", kernel->leftovers());
   }
+  out.add_version();
+  const MemoryUse memory = memory_use();
+  out.add("memory_resident_bytes", "Memory in use, without the program itself.", memory.resident);
+  out.add("memory_limit_bytes", "The tightest limit on memory.", memory_limit());
+  out.add("memory_left_bytes", "What is left of that limit.", memory_left(memory));
   add_sessions(out);
   add_prefixes(router.output().backlogs(), out);
   return std::move(out.text);

@@ -52,7 +52,8 @@ int Writer::write_group(const NexthopRequest& wanted) {
       wanted.model != no_nexthop && !is_created(wanted.id) && is_created(wanted.filler);
   Buckets buckets = is_modeled ? buckets_from_model(wanted) : Buckets{};
   if (buckets.empty()) {
-    buckets = deal_buckets(Buckets(sharers == 1 ? 1 : usual_buckets, no_owner), sharers, {}, {wanted.weights});
+    buckets = deal_buckets(Buckets(sharers == 1 ? 1 : usual_buckets, no_owner), sharers, {},
+                           {wanted.weights});
     std::ranges::reverse(buckets);  // as Linux deals them
   } else {
     for (const std::vector<WeightedMember>& step : steps_to(buckets)) {
@@ -101,7 +102,8 @@ Buckets Writer::buckets_from_model(const NexthopRequest& wanted) {
       if (owners[index] != dealt->second[index]) loose.push_back(index);
     }
   }
-  return deal_buckets(std::move(buckets), wanted.ecmp_set.size(), loose, {wanted.weights, wanted.is_reweighed});
+  return deal_buckets(std::move(buckets), wanted.ecmp_set.size(), loose,
+                      {wanted.weights, wanted.is_reweighed});
 }
 
 std::vector<NexthopId> Writer::bucket_owners(NexthopId group) try {

@@ -69,8 +69,9 @@ def test_the_roas_that_make_a_route_invalid(network: Network) -> None:
 @pytest.mark.parametrize("text, hint", [
     ("graceful_shutdown = true", "kestrelctl drain"),
     ("graceful_stopping = true", "the choices are"),
-    (neighbor("peer", 'export = [{ add_extended_communities = "rt:1:2" }]'), "not change them"),
-    (neighbor("peer", 'export = [{ add_communities = "rt:1:2" }]'), "is an extended community"),
+    (neighbor("peer", 'export = [{ add_extended_communities = "rt:1:2" }]'), "also take"),
+    (neighbor("peer", 'export = [{ if.community = "rt:1:2", set_med = 1 }]'),
+     "is an extended community"),
     (neighbor("peer", 'export = [{ set_communities = "1:2" }]'), '"remove_communities" and'),
     (neighbor("peer", 'import = [{ if.origin = "igp", then = "reject" }]'), "ORIGIN attribute"),
     (neighbor("feed", 'export = [{ then = "reject" }]'), "export rules that do nothing"),

@@ -39,6 +39,8 @@ TEST_F(RouteServerKeys, MistakesAreNamed) {
       {"[route_server]\nto = '-1:PEER'", "is not a number, RS or PEER"},
       {"[route_server]\nto = '65535:PEER'", "well-known"},
       {"[route_server]\nto = '0:PEER'", "already means not_to"},
+      {"[route_server]\nto = 'rt:1:2:PEER'", "is not a community"},
+      {"[route_server]\nto_nobody_else = 'rt:70000:70000'", "does not fit an extended"},
       {"remove_private_as = true", "passes paths on unchanged"},
       {"export = [{prepend = 1}]", "is in no path"},
       {"export = [{set_next_hop = 'self'}]", "needs an address in set_next_hop"},

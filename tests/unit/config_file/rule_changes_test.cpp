@@ -17,15 +17,34 @@ class RuleChanges : public testing::Test {
   unsigned below(std::size_t count) { return random_() % count; }
 
   std::string rule() {
-    constexpr std::array conditions{"prefix = '{}.0.0.0/8'", "origin_as = {}",
-                                    "first_as = {}",         "path_longer_than = {}",
-                                    "community = '1:{}'",    "rpki = 'valid'",
-                                    "aspa = 'invalid'",      "aspa = 'valid'",
-                                    "next_hop = '0.0.0.{}'", "all_communities = ['1:1', '1:{}']"};
-    constexpr std::array actions{
-        "then = 'reject'", "then = 'accept'",          "set_med = {}",
-        "prepend = {}",    "add_communities = '1:{}'", "remove_communities = '1:{}'",
-        "add_med = {}",    "set_next_hop = '0.0.0.{}'"};
+    constexpr std::array conditions{"prefix = '{}.0.0.0/8'",
+                                    "origin_as = {}",
+                                    "first_as = {}",
+                                    "path_longer_than = {}",
+                                    "community = '1:{}'",
+                                    "rpki = 'valid'",
+                                    "aspa = 'invalid'",
+                                    "aspa = 'valid'",
+                                    "next_hop = '0.0.0.{}'",
+                                    "all_communities = ['1:1', '1:{}']",
+                                    "med = '1-{}'",
+                                    "from = 'customer'",
+                                    "from = 'own'",
+                                    "extended_community = 'rt:1:{}'",
+                                    "extended_community = 'bandwidth:{}'"};
+    constexpr std::array actions{"then = 'reject'",
+                                 "then = 'accept'",
+                                 "set_med = {}",
+                                 "prepend = {}",
+                                 "add_communities = '1:{}'",
+                                 "remove_communities = '1:{}'",
+                                 "add_med = {}",
+                                 "set_next_hop = '0.0.0.{}'",
+                                 "set_origin = 'egp'",
+                                 "remove_med = true",
+                                 "add_communities = 'rt:1:{}'",
+                                 "remove_communities = 'rt:1:{}'",
+                                 "add_communities = 'bandwidth:{}'"};
     std::string text = fmt::format(fmt::runtime(actions.at(below(actions.size()))), 1 + below(3));
     for (const char* word : {", if.", ", unless."}) {
       if (word[2] == 'u' && below(2) == 0) continue;
@@ -60,6 +79,12 @@ class RuleChanges : public testing::Test {
     for (Asn& asn : route.path) asn = Asn{1 + below(3)};
     route.next_hop = Address::ipv4(1 + below(3));
     while (below(2) == 0) route.communities.push_back(community(1, 1 + below(3)));
+    if (below(2) == 0) route.med = 1 + below(3);
+    if (below(2) == 0) {
+      set_extended_communities(route.opaque,
+                               std::array{ExtendedCommunity{0x0002'0001'0000'0001U + below(3)},
+                                          bandwidth_community(Asn{1}, 1 + below(3))});
+    }
     return route;
   }
 

@@ -179,6 +179,56 @@ TEST_F(Policy, AddMedTakesAMissingOneAsZeroAndSaturates) {
   EXPECT_EQ(med_after("add_med = -20", 5), 0);
 }
 
+TEST_F(Policy, ExtendedCommunitiesAreRemovedAndThenAddedBetweenTheOtherAttributes) {
+  import(
+      "import = [{remove_communities = ['soo:*:*', '1:*'], add_communities = ['rt:70000:1', "
+      "'rt:1:70000', 'soo:192.0.2.1:7', 'rt:1:1', 'bandwidth:8', 'rt:PEER:2', 'rt:70000:PEER', "
+      "'1:2']}]");
+  filter_ = filter_->bound_to({Asn{70001}});
+  const std::vector<std::uint8_t> others{0x40, 6, 0, 0xc0, 99, 1, 7};
+  Attributes route{.opaque = others};
+  set_extended_communities(route.opaque, std::array{ExtendedCommunity{0x0003'0001'0000'0001},
+                                                    ExtendedCommunity{0x4004'0001'3f80'0000},
+                                                    ExtendedCommunity{0x0002'0001'0000'0001}});
+  route.opaque[3] |= attribute_flag::partial;
+  run("1.0.0.0/24", route);
+  EXPECT_THAT(extended_communities_of(route),
+              ElementsAre("rt:1:1", "rt:70000:1", "rt:1:70000", "soo:192.0.2.1:7",
+                          "0x0004fbf449742400", "rt:70001:2"));
+  EXPECT_EQ(route.opaque[3], 0xe0);
+  EXPECT_EQ(bandwidth_in(route.opaque), 1e6);
+
+  import("import = [{remove_communities = ['rt:*:*', 'soo:*:*', 'bandwidth:5-9']}]");
+  run("1.0.0.0/24", route);
+  EXPECT_EQ(route.opaque, others);
+}
+
+TEST_F(Policy, ARouteWithNoRoomForAnotherExtendedCommunityIsRejected) {
+  import("import = [{add_communities = 'rt:1:1'}]");
+  Attributes route;
+  ASSERT_TRUE(set_extended_communities(route.opaque, std::vector<ExtendedCommunity>(8191)));
+  EXPECT_THAT(rejection("1.0.0.0/24", route), HasSubstr("than any message can hold"));
+}
+
+TEST_F(Policy, OnlyAPositiveNumberIsABandwidth) {
+  for (const std::uint32_t bits : {0U, 0x8000'0000U, 0xbf80'0000U, 0x7f80'0000U, 0x7fc0'0000U}) {
+    Attributes route;
+    set_extended_communities(route.opaque, std::array{ExtendedCommunity{0x4004ULL << 48 | bits}});
+    EXPECT_FALSE(bandwidth_in(route.opaque)) << bits;
+  }
+}
+
+TEST_F(Policy, AMissingMedIsZeroAndAnImportIsFromItsNeighbor) {
+  reject_if("if.med = ['0-9', 20]");
+  EXPECT_TRUE(rejects(Attributes{}));
+  EXPECT_TRUE(rejects({.med = 20}));
+  EXPECT_FALSE(rejects({.med = 10}));
+  reject_if("if.from = ['customer', 'peer']");
+  EXPECT_TRUE(rejects(Attributes{}));
+  reject_if("if.from = ['own', 'internal']");
+  EXPECT_FALSE(rejects(Attributes{}));
+}
+
 TEST_F(Policy, APeerThatIsTooWideOrMakesATagIsNeverTruncatedOrAdded) {
   import(
       "import = [{if.community = '7:PEER', then = 'reject'}, "
@@ -353,6 +403,18 @@ TEST_F(Policy, MistakesInRulesAreNamed) {
             "import = [{add_communities = '1:PEER'}]",
             "AS 70000 does not fit"},
            {"import = [{add_communities = '64500:1:1'}]", "no rule may add it"},
+           {"import = [{add_communities = 'rt:1:*'}]", "must be one community"},
+           {"import = [{add_communities = 'rt:70000:70000'}]", "Only one of two numbers"},
+           {"import = [{add_communities = 'bandwidth:0'}]", "is not a bandwidth"},
+           {"import = [{add_communities = 'bandwidth:10G'}]", "is not a bandwidth"},
+           {"import = [{add_communities = ['bandwidth:1', 'bandwidth:2']}]", "only one bandwidth"},
+           {"[[neighbor]]\naddress = '::1'\nasn = 70000\nrelationship = 'peer'\n"
+            "import = [{add_communities = 'rt:70000:PEER'}]",
+            "does not fit an extended community"},
+           {"import = [{set_origin = 'bgp'}]", "incomplete"},
+           {"import = [{if.med = '9-1', then = 'reject'}]", "a span such as"},
+           {"import = [{if.from = 'friend', then = 'reject'}]", "provider"},
+           {"[fib]\nweights = 'bandwidth'", "needs multipath"},
            {"import = [{add_communities = '1:*'}]", "must be one community"},
            {"import = [{set_med = 1, remove_med = true}]", "cannot be combined"},
            {"export = [{set_preference = 1}]", "never sent to another AS"},

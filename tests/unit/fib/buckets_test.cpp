@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <random>
 #include <ranges>
 
@@ -113,6 +114,85 @@ TEST(Buckets, OnlyThoseOfTheSharerThatComesOrGoesMoveAndSharesStayEven) {
   for (const std::size_t size : {usual_buckets, 64UZ, 126UZ}) {
     for (std::size_t sharers = 2; sharers <= 64; ++sharers) change_at_random(size, sharers);
   }
+}
+
+// A group without a backup, as the writer makes it.
+struct WeightedGroup {
+  std::vector<std::uint8_t> weights;
+  Buckets buckets = deal_buckets(Buckets(usual_buckets, no_owner), weights.size(), {}, {weights});
+
+  [[nodiscard]] std::vector<WeightedMember> members() const {
+    std::vector<WeightedMember> all;
+    for (const std::uint8_t weight : exact_weights_for(buckets, weights.size()))
+      all.push_back({all.size(), weight});
+    return all;
+  }
+
+  void lose(std::size_t leaver, bool is_removed) {
+    Buckets after = buckets;
+    std::vector<WeightedMember> rest = members();
+    std::erase_if(rest, [&](const WeightedMember& one) { return one.place == leaver; });
+    if (is_removed) rebalance(after, rest);
+    std::vector<std::size_t> loose;
+    for (std::size_t index = 0; index < after.size(); ++index) {
+      if (after[index] != buckets[index]) loose.push_back(index);
+    }
+    weights.erase(std::next(weights.begin(), static_cast<std::ptrdiff_t>(leaver)));
+    buckets = deal_buckets(renumbered(after, leaver), weights.size(), loose, {weights});
+  }
+
+  void check(double tolerance) const {
+    Buckets written(buckets.size(), unoccupied);
+    for (const auto& step : steps_to(buckets)) rebalance(written, step);
+    rebalance(written, members());
+    ASSERT_EQ(written, buckets);
+    const double total = std::accumulate(weights.begin(), weights.end(), 0.0);
+    for (std::size_t sharer = 0; sharer < weights.size(); ++sharer) {
+      ASSERT_GT(std::ranges::count(buckets, sharer), 0);
+      ASSERT_NEAR(std::ranges::count(buckets, sharer), usual_buckets * weights[sharer] / total,
+                  tolerance);
+    }
+  }
+};
+
+TEST(Buckets, WeightedSharersComeAndGoWithoutMovingOthersFlows) {
+  for (unsigned seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random{seed};
+    const auto weight = [&] { return static_cast<std::uint8_t>(25 + random() % 230); };
+    WeightedGroup group{{weight(), weight(), weight()}};
+    for (int change = 0; change < 60; ++change) {
+      const Buckets before = group.buckets;
+      const std::size_t count = group.weights.size();
+      if (count == 2 || (count < 16 && random() % 2 == 0)) {
+        group.weights.push_back(weight());
+        group.buckets = deal_buckets(before, count + 1, {}, {group.weights});
+        ASSERT_EQ(count_moves(before, group.buckets, count), 0);
+      } else {
+        const std::size_t leaver = random() % count;
+        group.lose(leaver, random() % 2 == 0);
+        ASSERT_EQ(count_moves(renumbered(before, leaver), group.buckets, no_owner), 0);
+      }
+      group.check(3);
+    }
+  }
+}
+
+TEST(Buckets, NewWeightsMoveOnlyWhatTheyMust) {
+  WeightedGroup group{{100, 100, 100}};
+  const Buckets before = group.buckets;
+  group.weights = {95, 100, 105};
+  group.buckets = deal_buckets(before, 3, {}, {group.weights, true});
+  group.check(0.5);
+  EXPECT_EQ(count_moves(before, group.buckets, no_owner), 2);
+}
+
+TEST(Buckets, TheLightestSharersKeepOneEach) {
+  WeightedGroup group{std::vector<std::uint8_t>(63, 1)};
+  group.weights.push_back(255);
+  group.buckets = deal_buckets(group.buckets, 64, {}, {group.weights});
+  EXPECT_EQ(std::ranges::count(group.buckets, 63), usual_buckets - 63);
+  group.check(usual_buckets);
 }
 
 TEST(Buckets, ABackupGetsNoneBesideTheLastOfEightSharers) {

@@ -72,7 +72,29 @@ struct Draws {
     return below(8) == 0 ? customer_tag(own_asn) : LargeCommunity{7, 7, below(6)};
   }
 
+  ExtendedCommunity extended() { return ExtendedCommunity{0x0002'0001'0000'0000U + below(3)}; }
+
+  Condition::Test other_test() {
+    match::From from;
+    from.any_of.at(std::to_underlying(Relationship::provider) - below(2)) = true;
+    const std::array<Condition::Test, 3> tests{
+        from, match::MedIn{{{below(2), 1 + below(2)}}},
+        match::HasExtendedCommunity{{ExtendedPattern::exactly(extended())}}};
+    return tests.at(below(tests.size()));
+  }
+
+  Changes other_changes() {
+    const std::array<Changes, 5> changes{
+        {{.add_med = 1},
+         {.remove_med = true},
+         {.origin = static_cast<Origin>(below(3))},
+         {.remove_extended = {ExtendedPattern::exactly(extended())}},
+         {.add_extended = {extended()}}}};
+    return changes.at(below(changes.size()));
+  }
+
   Condition::Test test() {
+    if (has_other_words && below(2) == 0) return other_test();
     const std::uint32_t asn = 1000 + below(6);
     const auto [global, first, second] = large();
     const std::array<Condition::Test, 9> tests{
@@ -100,6 +122,8 @@ struct Draws {
          {.add_communities = {Community{3}}},
          {.add_large_communities = {large()}}}};
     if (rule.outcome != Outcome::reject) rule.changes = changes.at(below(changes.size()));
+    if (has_other_words && rule.outcome != Outcome::reject && below(2) == 0)
+      rule.changes = other_changes();
     return shared(std::move(rule));
   }
 
@@ -136,6 +160,9 @@ struct Draws {
         attributes.path.push_back(Asn{1000 + below(6)});
       for (std::uint32_t count = below(3); count > 0; --count) attributes.add(community());
       if (below(3) == 0) attributes.add(large());
+      if (has_other_words && below(2) == 0) attributes.med = below(4);
+      if (has_other_words && below(2) == 0)
+        set_extended_communities(attributes.opaque, std::array{extended()});
       if (below(8) == 0) {
         for (std::uint32_t count = 995 + below(12); count > 0; --count)
           attributes.communities.push_back(Community{0x10000 + count});
@@ -152,6 +179,7 @@ struct Draws {
   }
 
   Dice dice;
+  bool has_other_words = false;  // MEDs, givers, origins and extended communities
 };
 
 // It keeps the table of each customer.
@@ -207,12 +235,13 @@ class OwnRules : public testing::TestWithParam<Relationship> {
 };
 
 TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
-  // In the last, one customer's new tag sorts before a route's own large community, and its old one
+  // In seed 237, one customer's new tag sorts before a route's own large community, and its old one
   // after it. That must not make the route look changed for the others of its lot.
-  for (const std::uint32_t seed : {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 237}) {
+  for (const std::uint32_t seed :
+       {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 237, 1001, 1002, 1003, 1004, 1005, 1006}) {
     if (HasFailure()) return;
     SCOPED_TRACE(seed);
-    Draws draws{Dice{seed}};
+    Draws draws{Dice{seed}, seed > 1000};
     std::vector rules = draws.rules(seed == 1 ? 70 : 20);
     const std::array tables{draws.table(1), draws.table(2)};
     WatchedRouter router{rules, GetParam()};

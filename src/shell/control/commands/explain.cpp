@@ -91,7 +91,8 @@ std::string share_of(const Router& router, const Routes& ecmp_set, Route route) 
   if (all.empty()) return even + ", since not every route has a bandwidth";
   const double its = all[std::ranges::find(ecmp_set, route) - ecmp_set.begin()];
   return fmt::format("; carries {:.0f}% of the traffic, for its bandwidth of {:.7g} Mbit/s",
-                     100 * its / std::accumulate(all.begin(), all.end(), 0.0), its / bytes_in_a_megabit);
+                     100 * its / std::accumulate(all.begin(), all.end(), 0.0),
+                     its / bytes_in_a_megabit);
 }
 
 std::string reason_for(const Router& router, const Entry& entry, Route route) {
