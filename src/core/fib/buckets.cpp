@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <optional>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "core/config/config.hpp"
@@ -44,6 +46,63 @@ std::vector<std::int64_t> dues_of(std::size_t buckets, std::size_t sharers,
     weight -= weight_of(sharer);
   }
   return dues;
+}
+
+using Steps = std::vector<std::vector<WeightedMember>>;
+
+// Linux goes through the buckets in order, and hands those of a member with too many to the last
+// member with too few. So one step deals out as many runs as have different owners.
+Steps steps_from_a_filler(const Buckets& buckets) {
+  Steps steps;
+  std::map<std::size_t, std::uint8_t> dealt;
+  for (auto next = buckets.begin(); next != buckets.end();) {
+    std::vector<std::size_t> takers;
+    for (; next != buckets.end(); ++next) {
+      if (takers.empty() || takers.back() != *next) {
+        if (std::ranges::count(takers, *next) > 0) break;
+        takers.push_back(*next);
+      }
+      ++dealt[*next];
+    }
+    std::vector<WeightedMember>& step = steps.emplace_back();
+    if (next != buckets.end())
+      step.push_back({no_owner, static_cast<std::uint8_t>(buckets.end() - next)});
+    for (const auto& [owner, count] : dealt) {
+      if (std::ranges::count(takers, owner) == 0) step.push_back({owner, count});
+    }
+    for (const std::size_t taker : takers | std::views::reverse)
+      step.push_back({taker, dealt[taker]});
+  }
+  return steps;
+}
+
+// A member can also take the first buckets of any number of others in one step, as a newcomer does.
+// Returns the buckets before the step that has most givers, if one has several.
+std::optional<Buckets> before_widest_gift(const Buckets& buckets) {
+  std::map<std::size_t, std::vector<std::size_t>> gifts;  // by taker, where each of them ends
+  std::set<std::size_t> seen{buckets.front()};
+  for (std::size_t index = 1; index < buckets.size(); ++index) {
+    if (seen.insert(buckets[index]).second) gifts[buckets[index - 1]].push_back(index);
+  }
+  const auto widest =
+      std::ranges::max_element(gifts, {}, [](const auto& gift) { return gift.second.size(); });
+  if (widest == gifts.end() || widest->second.size() < 2) return std::nullopt;
+  Buckets earlier = buckets;
+  for (const std::size_t end : widest->second) {
+    for (std::size_t index = end; index > 0 && buckets[index - 1] == widest->first; --index)
+      earlier[index - 1] = buckets[end];
+  }
+  return earlier;
+}
+
+std::vector<WeightedMember> members_of(const Buckets& buckets) {
+  std::vector<WeightedMember> members;
+  for (std::size_t place = 0;
+       const std::size_t share : shares_in(buckets, std::ranges::max(buckets) + 1)) {
+    if (share > 0) members.push_back({place, static_cast<std::uint8_t>(share)});
+    ++place;
+  }
+  return members;
 }
 
 }  // namespace
@@ -119,30 +178,18 @@ std::vector<std::uint8_t> weights_for(const Buckets& buckets, std::size_t sharer
   return weights;
 }
 
-// Linux goes through the buckets in order, and hands those of a member with too many to the last
-// member with too few. So one step deals out as many runs as have different owners.
 std::vector<std::vector<WeightedMember>> steps_to(const Buckets& buckets) {
-  std::vector<std::vector<WeightedMember>> steps;
-  std::map<std::size_t, std::uint8_t> dealt;
-  for (auto next = buckets.begin(); next != buckets.end();) {
-    std::vector<std::size_t> takers;
-    for (; next != buckets.end(); ++next) {
-      if (takers.empty() || takers.back() != *next) {
-        if (std::ranges::count(takers, *next) > 0) break;
-        takers.push_back(*next);
-      }
-      ++dealt[*next];
-    }
-    std::vector<WeightedMember>& step = steps.emplace_back();
-    if (next != buckets.end())
-      step.push_back({no_owner, static_cast<std::uint8_t>(buckets.end() - next)});
-    for (const auto& [owner, count] : dealt) {
-      if (std::ranges::count(takers, owner) == 0) step.push_back({owner, count});
-    }
-    for (const std::size_t taker : takers | std::views::reverse)
-      step.push_back({taker, dealt[taker]});
+  Steps best = steps_from_a_filler(buckets);
+  Steps gifts;  // the last first. The group's own weights make the very last
+  Buckets later = buckets;
+  for (bool is_last = true; const auto earlier = before_widest_gift(later); is_last = false) {
+    if (!is_last) gifts.push_back(members_of(later));
+    later = *earlier;
+    Steps steps = steps_from_a_filler(later);
+    steps.insert(steps.end(), gifts.rbegin(), gifts.rend());
+    if (steps.size() < best.size()) best = std::move(steps);
   }
-  return steps;
+  return best;
 }
 
 }  // namespace kestrel

@@ -41,8 +41,9 @@ std::vector<std::uint8_t> weights_for(const Buckets& buckets, std::size_t sharer
 // The same for uneven shares, which rounding would not keep.
 std::vector<std::uint8_t> exact_weights_for(const Buckets& buckets, std::size_t sharers);
 
-// Linux has no request that sets a bucket. But a group that is given these members in turn ends up
-// with these buckets. `no_owner` is a further member, which holds those that are still to be dealt.
+// Linux has no request that sets a bucket. But a group that is given these members in turn, and
+// then its own weights, ends up with these buckets. `no_owner` is a further member, which holds
+// those that are still to be dealt.
 std::vector<std::vector<WeightedMember>> steps_to(const Buckets& buckets);
 
 }  // namespace kestrel

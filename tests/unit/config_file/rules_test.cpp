@@ -411,7 +411,7 @@ TEST_F(Policy, MistakesInRulesAreNamed) {
            {"[[neighbor]]\naddress = '::1'\nasn = 70000\nrelationship = 'peer'\n"
             "import = [{add_communities = 'rt:70000:PEER'}]",
             "does not fit an extended community"},
-           {"import = [{set_origin = 'bgp'}]", "incomplete"},
+           {"import = [{set_origin = 'other'}]", "incomplete"},
            {"import = [{if.med = '9-1', then = 'reject'}]", "a span such as"},
            {"import = [{if.from = 'friend', then = 'reject'}]", "provider"},
            {"[fib]\nweights = 'bandwidth'", "needs multipath"},

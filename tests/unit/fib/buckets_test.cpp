@@ -187,6 +187,15 @@ TEST(Buckets, NewWeightsMoveOnlyWhatTheyMust) {
   EXPECT_EQ(count_moves(before, group.buckets, no_owner), 2);
 }
 
+// Each step costs Linux a grace period of RCU.
+TEST(Buckets, NewcomersTakeFewSteps) {
+  const auto fresh = [](std::size_t sharers) {
+    return deal_buckets(Buckets(usual_buckets, no_owner), sharers);
+  };
+  EXPECT_LE(steps_to(deal_buckets(fresh(2), 8)).size(), 2);
+  EXPECT_EQ(steps_to(deal_buckets(fresh(15), 16)).size(), 1);
+}
+
 TEST(Buckets, TheLightestSharersKeepOneEach) {
   WeightedGroup group{std::vector<std::uint8_t>(63, 1)};
   group.weights.push_back(255);
