@@ -38,8 +38,26 @@ Those figures are for one group. In a farm of 16 servers and 1,000 services, eac
 | a session is lost during such a withdrawal | 0.08, 0.08 | 0.79, 0.71 | 0.06, 0.10 |
 | servers announce 20 ms apart, until all have their shares | 1.1, 1.1 | 30, 32 | 34, 50 |
 
-The last row is **still open**. Every route forwards meanwhile, but over fewer servers, and other routes' backups wait too.
+The last row was mended later, as below. Every route forwards meanwhile, but over fewer servers, and other routes' backups wait too.
 A rate limit of 20 groups a second, with a burst of 256, was tried first. It gained nothing (21 s), since Linux made them hardly faster than that.
+
+## Fewer steps
+
+Each replacement of a group waits for a grace period of RCU, and making one does not. So the cost is the number of steps, and that depends on how scattered the buckets are.
+
+- Several newcomers took buckets in turns, which left runs of one bucket. They now take the same buckets, sorted by taker.
+- Linux takes a member's *first* buckets when it has too many. So one step can give a newcomer the first buckets of all others, where the filler needed one for each.
+  The plan now undoes such gifts from the end, and the last is made by the request that sets the final weights anyway.
+
+`python3 -m forwarding farm`, three alternating runs on two cores of a busy machine, in seconds:
+
+| | before | sorted | and gifts |
+| --- | --- | --- | --- |
+| servers announce 20 ms apart, until all have their shares | 16.1, 19.0, 18.2 | 1.5, 1.2, 1.4 | 1.1, 0.9, 1.2 |
+| a server returns to its 502 services | 4.1, 5.1, 5.3 | 4.0, 3.8, 4.3 | 0.7, 0.7, 0.8 |
+
+**Still open:** history scatters the buckets again. After four to six servers had each lost a session and returned, a return took 5 s. In long random histories among up to 16 sharers a group takes 17 steps, against 19 without gifts.
+A filler for each run would bound the steps by the number of sharers, but needs up to 120 spare objects. It was not built.
 
 ## Weights
 

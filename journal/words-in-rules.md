@@ -24,3 +24,16 @@ An IPv6 route on an IPv4 session never has the session's address as its next hop
 
 900,000 prefixes on 150,000 paths, through three rules that use all four words, took 172 to 182 ms of the main thread in UPDATEs and 53 to 74 by catalog.
 One `if.path_contains` took 161 to 180, and 53 to 85. A label's class records which items of `all_communities` it supplies, so catalogs keep their classes.
+
+## MEDs, givers and extended communities
+
+| word | choice | reason |
+| --- | --- | --- |
+| `if.from` on import | settled when the file is read, to always or never | every route of a session has one giver, so reloads and catalogs need to know nothing of it |
+| `if.from` on export | passed beside the attributes | as a field of them, it would make two equal routes differ, and be sent again |
+| `if.med` on export | the table's MED, until a rule changes it | export to another AS removes a learned MED first. A test of that would always see 0, and shared rules could not tell their result from the table |
+| a non-transitive community that an export rule adds | still stays in the AS | one policy can then serve iBGP and eBGP |
+| `bandwidth:` | replaces any other, of either form | with two, receivers differ in which they take |
+| listings | keep showing a bandwidth in hexadecimal | a name would lose its AS and its form, and programs read the field |
+
+SPEED

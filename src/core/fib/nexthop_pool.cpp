@@ -225,7 +225,7 @@ void NexthopPool::leave_groups(const std::shared_ptr<Hop>& hop, std::span<const 
 }
 
 // These paths keep the object, as a lost next hop's, which is returned. `hop` gets a new one.
-NexthopPool::Hop& NexthopPool::split_off(const std::shared_ptr<Hop>& hop, NexthopId Hop::*object,
+NexthopPool::Hop& NexthopPool::split_off(const std::shared_ptr<Hop>& hop, NexthopId Hop::* object,
                                          std::span<const PathId> paths) {
   const auto lost = std::make_shared<Hop>(*hop);
   lost->alive = false;

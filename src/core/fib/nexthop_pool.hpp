@@ -239,7 +239,7 @@ class NexthopPool {
   bool review_crowding();
   void let_small_objects_linger(const std::vector<std::shared_ptr<Hop>>& lost);
   void leave_groups(const std::shared_ptr<Hop>& hop, std::span<const PathId> groups);
-  Hop& split_off(const std::shared_ptr<Hop>& hop, NexthopId Hop::*object,
+  Hop& split_off(const std::shared_ptr<Hop>& hop, NexthopId Hop::* object,
                  std::span<const PathId> paths);
   bool retire_small_objects(const std::vector<std::shared_ptr<Hop>>& moved);
   bool drop_inline_path(const std::shared_ptr<Hop>& hop);
