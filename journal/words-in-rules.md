@@ -36,4 +36,5 @@ One `if.path_contains` took 161 to 180, and 53 to 85. A label's class records wh
 | `bandwidth:` | replaces any other, of either form | with two, receivers differ in which they take |
 | listings | keep showing a bandwidth in hexadecimal | a name would lose its AS and its form, and programs read the field |
 
-SPEED
+900,000 prefixes on 150,000 paths went through one rule on import and on export, five alternating times on a busy machine. With all the new words, the main thread took 184 to 288 ms.
+A rule that tests the path and adds a standard community took 199 to 243, and 186 to 250 before this change. No rule took 139 to 220, and 139 to 217 before.
