@@ -24,6 +24,7 @@ Two providers with 900,000 routes each, on two cores of a busy machine, two runs
 | equal shares | 1.8, 1.5 s | 11.5, 9.3 s | 43 MiB |
 | a rule sets a bandwidth on each, and weights follow | 2.0, 2.0 s | 9.8, 10.5 s | 53 MiB |
 
+When the heaviest of three such providers closed its session, its flows had moved within 21 ms, in one run, and no others moved.
 The memory is that of any import rule that changes every route. Without the key, no community is read.
 
 ## Open

@@ -166,11 +166,8 @@ class RuleFilter final : public Filter {
       const Rule& rule = *step.rule;
       verdict.is_ours |= rule.marks_as_ours;
       if (!rule.changes.empty()) {
-        const bool fits = change(attributes, rule.changes, context_.prepended_asn, next_hop);
-        past.prepended += rule.changes.prepend;
-        if (next_hop == NextHopChoice::given) past.learned_next_hop = nullptr;
-        if (rule.changes.touches_med()) past.learned_med = 0;
-        if (!fits || size_of_lists(attributes) > largest) {
+        if (!make(rule.changes, attributes, past, next_hop) ||
+            size_of_lists(attributes) > largest) {
           return {.accepted = false,
                   .reason = "the rules add more to it than any message can hold",
                   .code = "too_many_communities"};
@@ -192,6 +189,15 @@ class RuleFilter final : public Filter {
       return {.accepted = false, .reason = late->description, .code = late->code};
     verdict.next_hop = next_hop;
     return verdict;
+  }
+
+  bool make(const Changes& changes, Attributes& route, RoutePast& past,
+            NextHopChoice& next_hop) const {
+    const bool fits = change(route, changes, context_.prepended_asn, next_hop);
+    past.prepended += changes.prepend;
+    if (next_hop == NextHopChoice::given) past.learned_next_hop = nullptr;
+    if (changes.touches_med()) past.learned_med = 0;
+    return fits;
   }
 
   struct BitTest {

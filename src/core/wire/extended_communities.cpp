@@ -41,7 +41,7 @@ bool set_extended_communities(std::vector<std::uint8_t>& opaque,
   encoded.clear();
   if (!value.empty()) encode({flags, type, value}, encoded);
   const auto at = [&](std::size_t offset) {
-    return std::next(opaque.begin(), std::ptrdiff_t(offset));
+    return std::next(opaque.begin(), static_cast<std::ptrdiff_t>(offset));
   };
   opaque.insert(opaque.erase(at(start), at(end)), encoded.bytes().begin(), encoded.bytes().end());
   return true;

@@ -238,6 +238,29 @@ void add_extended(const ExtendedPattern& form, Changes& changes) {
   changes.add_extended.push_back(community);
 }
 
+void read_additions(const Section& rule, Asn own_asn, Changes& changes) {
+  auto& large = changes.add_large_communities;
+  for (const Value& item : rule.items("add_communities")) {
+    item.parsed([&](auto text) {
+      if (is_extended(text)) return add_extended(parse_extended_community(text, own_asn), changes);
+      if (names_peer(text)) return parse_community_pattern(text, changes.add_with_peer);
+      parse_community(text, changes.add_communities, large);
+    });
+    if (std::span{changes.add_communities}.size_bytes() + std::span{large}.size_bytes() +
+            std::span{changes.add_extended}.size_bytes() >
+        most_added_bytes) {
+      item.fail("these are more communities than any message can hold");
+    }
+    if (!large.empty() && large.back() == customer_tag(own_asn)) {
+      item.fail(excerpt(item.text()) +
+                " marks our own and customers' routes, and no rule may add it");
+    }
+    if (!large.empty() && large.back() == discard_tag(own_asn)) {
+      item.fail(excerpt(item.text()) + " marks vetted blackholes, and no rule may add it");
+    }
+  }
+}
+
 Changes read_changes(const Section& rule, Asn own_asn) {
   Changes changes;
   if (const auto value = rule.find("set_preference")) {
@@ -259,26 +282,7 @@ Changes read_changes(const Section& rule, Asn own_asn) {
   if (const auto value = rule.find("set_origin"))
     changes.origin = static_cast<Origin>(value->one_of(origin_words));
   if (const auto value = rule.find("remove_communities")) read_removals(*value, changes);
-  auto& large = changes.add_large_communities;
-  for (const Value& item : rule.items("add_communities")) {
-    item.parsed([&](auto text) {
-      if (is_extended(text)) return add_extended(parse_extended_community(text, own_asn), changes);
-      if (names_peer(text)) return parse_community_pattern(text, changes.add_with_peer);
-      parse_community(text, changes.add_communities, large);
-    });
-    if (std::span{changes.add_communities}.size_bytes() + std::span{large}.size_bytes() +
-            std::span{changes.add_extended}.size_bytes() >
-        most_added_bytes) {
-      item.fail("these are more communities than any message can hold");
-    }
-    if (!large.empty() && large.back() == customer_tag(own_asn)) {
-      item.fail(excerpt(item.text()) +
-                " marks our own and customers' routes, and no rule may add it");
-    }
-    if (!large.empty() && large.back() == discard_tag(own_asn)) {
-      item.fail(excerpt(item.text()) + " marks vetted blackholes, and no rule may add it");
-    }
-  }
+  read_additions(rule, own_asn, changes);
   return changes;
 }
 

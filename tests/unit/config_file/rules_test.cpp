@@ -1,4 +1,5 @@
 #include "core/policy/roa_table.hpp"
+#include "core/wire/attribute_types.hpp"
 #include "shell/config_file/emptied_lists.hpp"
 #include "unit/config_file/config_files.hpp"
 
