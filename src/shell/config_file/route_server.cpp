@@ -68,6 +68,11 @@ bool fits(const ControlForm& form) {
   return form.middle || (form.first < 0xffff && form.last.value_or(0) <= 0xffff);
 }
 
+const char* why_unfit(const ControlForm& form) {
+  return form.subtype != 0 ? "does not fit an extended community"
+                           : "does not fit a standard community, or is a well-known one";
+}
+
 auto find_twin(const std::vector<ControlForm>& forms, const ControlForm& form) {
   return std::ranges::find_if(forms, [&](const ControlForm& other) {
     return other.first == form.first && other.middle == form.middle && other.last == form.last &&
@@ -109,8 +114,7 @@ std::vector<ControlForm> read_forms(const std::optional<Section>& section, Asn o
           item.parsed([&](std::string_view text) { return parse_form(text, control, own); });
       const bool has_alias = add_aliases(item.text(), control, local_asns, aliases);
       if (!fits(form) && has_alias) continue;
-      if (!fits(form) && form.subtype != 0) item.fail("does not fit an extended community");
-      if (!fits(form)) item.fail("does not fit a standard community, or is a well-known one");
+      if (!fits(form)) item.fail(why_unfit(form));
       if (const auto twin = find_twin(forms, form); twin != forms.end()) {
         item.fail(fmt::format("{} already means {}", excerpt(item.text()),
                               server_keys.at(std::to_underlying(twin->control))));

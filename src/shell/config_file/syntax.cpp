@@ -324,10 +324,11 @@ void parse_extended_pattern(std::string_view text, std::vector<ExtendedPattern>&
   const std::size_t before = patterns.size();
   const auto add = [&](ExtendedPattern::Type type, NumberRange global) {
     const NumberRange& short_field = type == ExtendedPattern::two_byte_as ? global : *local;
-    if (short_field.first <= 0xffff)
+    if (short_field.first <= 0xffff) {
       patterns.push_back({type,
                           is_target ? ExtendedPattern::route_target : ExtendedPattern::route_origin,
                           global, *local});
+    }
   };
   if (const auto address = Address::parse(owner)) {
     const std::uint32_t value = load_big_u32(address->bytes().data());

@@ -74,6 +74,11 @@ struct Draws {
 
   ExtendedCommunity extended() { return ExtendedCommunity{0x0002'0001'0000'0000U + below(3)}; }
 
+  void add_others(Attributes& route) {
+    if (below(2) == 0) route.med = below(4);
+    if (below(2) == 0) set_extended_communities(route.opaque, std::array{extended()});
+  }
+
   Condition::Test other_test() {
     match::From from;
     from.any_of.at(std::to_underlying(Relationship::provider) - below(2)) = true;
@@ -160,9 +165,7 @@ struct Draws {
         attributes.path.push_back(Asn{1000 + below(6)});
       for (std::uint32_t count = below(3); count > 0; --count) attributes.add(community());
       if (below(3) == 0) attributes.add(large());
-      if (has_other_words && below(2) == 0) attributes.med = below(4);
-      if (has_other_words && below(2) == 0)
-        set_extended_communities(attributes.opaque, std::array{extended()});
+      if (has_other_words) add_others(attributes);
       if (below(8) == 0) {
         for (std::uint32_t count = 995 + below(12); count > 0; --count)
           attributes.communities.push_back(Community{0x10000 + count});
