@@ -49,7 +49,47 @@ The machine was very busy with compilers, so **trust the counts**. Equal real ru
 
 The simulator's cores are plain queues, which batch input as well as the daemon's yield does at its best. So it shows no trickle, and its processor time shows no gain from the order. Use it for idle meshes and for counts of messages.
 
-@@NOW@@
+## Today
+
+**Crowded.** Real daemons on one core, which is three to four times the load that the lab allows. The meshes of 200 have `--seed 58`, and the chain `--members 64`. The chain of 320 has `--members 80 --seed 77`.
+Cells give the daemon without the order, and then with it. Each ran twice, but the unordered chain of 320 once. Every promise held in all of them, with no reset and no withdrawal of last resort.
+
+| | seconds | messages, millions | prefixes, against the fewest | harm, router-seconds |
+| --- | --- | --- | --- | --- |
+| filtering chain of 200: cold start | 28–38 → 23–24 | 9.4–12.2 → 3.7 | 1.8 → 1.17 | |
+| partition | 21–23 → 14–15 | 2.7–3.1 → 2.0 | 1.8 → 1.73 | 66–70 → 20 |
+| heal | 34–36 → 16–19 | 8.7–9.3 → 3.4 | 3.8 → 1.82 | |
+| filtering chain of 320: cold start | 49 → 39–43 | 18.9 → 5.0 | 2.0 → 1.2 | |
+| partition | 22 → 17–22 | 2.3 → 2.4–2.5 | **1.43 → 1.77** | 137 → 55–66 |
+| heal | 35 → 21–26 | 8.0 → 4.0 | 3.2 → 1.76 | |
+| dense: cold start | 22–23 → 18–23 | 0.93 → 0.40 | 1.28 → 1.21 | |
+| partition | 8.0–10.8 → 6.2–7.0 | 0.87 → 0.75 | **1.6 → 1.85** | 2.3 → 0.1 |
+| heal | 7.5–8.1 → 7.8 | 0.70 → 0.35 | 4.0 → 2.15 | |
+
+**2,400 daemons on 32 quiet cores,** with seed 8101 and the first form of reports. Two runs, in seconds.
+
+| | cold start | carrier's cut | partition | heal |
+| --- | --- | --- | --- | --- |
+| without the order | 16.5, on other days | 0.84 | 3.4–4.9, of another partition | 3.6–7.7 |
+| with it | 14.3–15.4 | 0.82–0.86 | 2.7–3.0 | 2.5–2.7 |
+| the target | 8 | 0.6 | 1.5 | 2 |
+
+**Idle.** In the simulator, with 10 ms links and a core for each router, no event in any of the three shapes starts a wave. So it takes the same time as without the order, and so does an unrelated change.
+
+**An unrelated change on crowded cores** is one new prefix every 50 ms, in the simulator's tiered mesh with `--probes --cores 2 --slowness 3`. Cells are its median and its slowest 1% in milliseconds, from one seed.
+
+| | cold start | carrier's cut | partition | heal |
+| --- | --- | --- | --- | --- |
+| 0.1 ms links, unordered | 819; 2,355 | 123; 612 | 564; 1,440 | 779; 1,817 |
+| ordered | 350; **5,374** | 153; 588 | 278; **2,234** | 186; 980 |
+| 10 ms links, unordered | 940; 2,807 | 249; 800 | 829; 1,705 | 848; 1,788 |
+| ordered | 940; **4,089** | 238; 843 | 874; 1,609 | 696; 1,541 |
+
+The slowest are likely those that go with a first table, or that meet the limit on lone rows. That was not traced.
+The simulator's cores batch input perfectly, so the order saves no time there: those cold starts, partitions and heals took 9 to 26% longer.
+
+**One large router and standard BGP** have no markers, and pay two look-ups for each decision. With `bench/large transit --prefixes 300000 --clients 200 --rules filter`, the best of three runs took 1.47 → 1.49 processor seconds to load, 0.53 → 0.53 for a drop and 0.51 → 0.53 for its return.
+Equal runs differed by up to twice. A plain mesh of 100 took 3.2 → 3.4 to start, 0.98 → 0.94 for a partition and 1.2 → 1.0 for its heal.
 ## Decisions
 
 The crowded runs here are the filtering chain with `--routers 200 --members 64 --seed 58`, on one core. Cells are seconds / millions of messages.
@@ -94,7 +134,7 @@ At first a rising stage counted as progress too. In a cycle of providers each gi
 ### The partition's extra prefixes
 
 In the chain they came from waits given up, and from hops that were counted too high. Reports took them from 2.1–2.35 times the fewest to 1.77, against 1.81 without order.
-The dense mesh of 200 on one core still sends 1.96 times the fewest, against 1.6, although in fewer messages and turns. A wave there lasts longer than the 5 s after which failovers pass unchecked: without that limit it sent 1.79 to 1.83.
+The dense mesh of 200 on one core still sends 1.85 to 1.96 times the fewest, against 1.6, although in fewer messages and turns. A wave there lasts longer than the 5 s after which failovers pass unchecked: without that limit it sent 1.79 to 1.83.
 Gathering for 1 s changed nothing, which speaks against late detection as the cause. The limit carries promise 2, so it stays. Among 2,400 daemons the ordered partition sends fewer prefixes, 1.30 against 1.35.
 
 ### The gaps
@@ -202,4 +242,4 @@ A wave follows the longest chain of providers, at two or three links for each AS
 - An unrelated change of more than 16 rows waits at closed gates. So does a lone one at the next router, if it left late after a hold or the kernel.
 - A cycle of providers is not detected.
 - The monitor takes the router's word for which changes are lone, and does not check that a report is true.
-- Never run: 10,000 daemons, several machines, and a crowded mesh with delayed links under today's rule.
+- Never run: 10,000 daemons, several machines, and real daemons on crowded cores with delayed links under today's rule.
