@@ -238,6 +238,8 @@ A wave follows the longest chain of providers, at two or three links for each AS
 ## What is left
 
 - The targets of the largest meshes are missed. Their cores are 90 to 99% busy, with no function above 2% of the filtering chain's profile, so what remains is work for each route and not waiting.
+- **The cold start of a chain of 1,000 on 8 cores is 10 to 20% slower** than without the order, and so are its carrier's cut and, by 6%, the partition with many origins. [Where the time goes](where-the-time-goes.md) has those runs.
+  A chain of 200 took 108 to 133 turns for each daemon, against 75 to 86. Its profile has no one cause: naming stopped routes is 1.5%, and the gates 1%. First announcements are cheap by name, so there is little for the order to save.
 - Output's rule 6, `crowding` and the holds stay. Standard BGP, distant links and neighbors that abstain have no wave, and rely on them. Removing them was not tried.
 - An unrelated change of more than 16 rows waits at closed gates. So does a lone one at the next router, if it left late after a hold or the kernel.
 - A cycle of providers is not detected.
