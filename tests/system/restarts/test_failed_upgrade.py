@@ -185,7 +185,7 @@ def test_a_daemon_that_is_killed_in_a_rehearsal_leaves_nothing(network: Network)
     assert kestrel.routes() == {}
 
 
-@pytest.mark.parametrize("state, routes", [("version-1", 209)])
+@pytest.mark.parametrize("state, routes", [("version-1", 209), ("version-1-in-a-wave", 55)])
 def test_the_states_of_earlier_releases_load(state: str, routes: int) -> None:
     with (SAVED_STATES / state).open("rb") as file:
         said = subprocess.run([KESTRELD, "--rehearse"], stdin=file, capture_output=True, text=True)
