@@ -23,6 +23,7 @@ struct CampaignOptions {
   bool has_liars = false;
   bool has_reflected_meds = false;
   bool has_upgrades = false;
+  bool has_aggregates = false;
   bool has_rests = false;
   bool compares = false;
   bool is_narrated = false;
@@ -46,6 +47,7 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
                             .has_liars = options.has_liars,
                             .has_reflected_meds = options.has_reflected_meds,
                             .has_upgrades = options.has_upgrades,
+                            .has_aggregates = options.has_aggregates,
                             .has_rests = options.has_rests,
                             .is_narrated = options.is_narrated,
                             .records_tables = options.compares};
@@ -66,12 +68,13 @@ int run_campaigns(const CampaignOptions& options) {
   Tally total;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
     replay_hint = fmt::format(
-        "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
+        "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
         options.has_storms ? " --storms" : "", options.has_overlaps ? " --overlaps" : "",
         options.has_reloads ? " --reloads" : "", options.has_features ? " --features" : "",
         options.has_route_server ? " --route-server" : "", options.has_liars ? " --liars" : "",
         options.has_reflected_meds ? " --meds" : "", options.has_upgrades ? " --upgrades" : "",
-        options.has_rests ? " --rests" : "", options.compares ? " --compare" : "", seed);
+        options.has_aggregates ? " --aggregates" : "", options.has_rests ? " --rests" : "",
+        options.compares ? " --compare" : "", seed);
     try {
       total += run_seed(Seed{seed}, options);
     } catch (const BrokenPromise& broken) {
@@ -87,6 +90,7 @@ int run_campaigns(const CampaignOptions& options) {
              total.last_resorts, total.suspicions);
   fmt::print("{} blackhole requests passed on; {} routes shared; {} leases ended\n",
              total.blackholes, total.shared, total.leases_ended);
+  fmt::print("{} routes hidden inside aggregates\n", total.hidden);
   fmt::print("{} second choices sent to a route server's clients\n", total.second_choices);
   fmt::print("{} questions asked; {} losses passed on; {} lies told\n", total.questions,
              total.losses, total.lies);
@@ -133,6 +137,8 @@ int main(int argc, char** argv) try {
   campaign->add_flag("--meds", options.has_reflected_meds, "send MEDs to members with reflectors");
   campaign->add_flag("--overlaps", options.has_overlaps, "let many origins' catalogs overlap")
       ->excludes("--storms", "--reloads");
+  campaign->add_flag("--aggregates", options.has_aggregates,
+                     "routers aggregate, and hide specifics");
   campaign->add_flag("--rests", options.has_rests, "BFD rests on half of the links");
   campaign->add_flag("--upgrades", options.has_upgrades,
                      "upgrade routers in the middle of their work");

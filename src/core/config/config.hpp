@@ -100,8 +100,8 @@ struct NeighborConfig {
   bool stays_down_over_limit = false;
   std::optional<Seconds> max_prefixes_restart;
   bool reflector_client = false;
-  bool send_backup = false;    // our best eBGP route, while an iBGP one is installed
-  bool default_route = false;  // send this customer a default route
+  bool send_backup = false;  // our best eBGP route, while an iBGP one is installed
+  DefaultRoute default_route = DefaultRoute::no;
   std::optional<bool> accept_default_route;
   PerFamily<bool> implies_default_route{true, true};  // by its relationship or its lists
   bool blackhole = false;  // a customer may ask us to discard; we ask others in turn

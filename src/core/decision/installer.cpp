@@ -74,7 +74,9 @@ void Installer::put(Slot source, RowId row, OfferId offer) {
     if (id == OfferId::none) return;
     from.received += prefixes;
     from.received_of[family_of(id)] += prefixes;
-    if (table_.offers.rank(id).is_eligible()) from.accepted += prefixes;
+    if (!table_.offers.rank(id).is_eligible()) return;
+    from.accepted += prefixes;
+    from.accepted_of[family_of(id)] += prefixes;
   };
   count(offer, size);
   count(before, -std::ptrdiff_t{size});

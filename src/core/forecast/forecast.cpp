@@ -8,6 +8,7 @@
 #include "core/add_path/spare_rank.hpp"
 #include "core/decision/best_path.hpp"
 #include "core/output/steering.hpp"
+#include "core/router/hidden_specifics.hpp"
 #include "core/router/higher_limit.hpp"
 
 namespace kestrel {
@@ -96,9 +97,12 @@ void count_paths(std::span<const Attributes> before, std::span<const Attributes>
 }  // namespace
 
 Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate, OnMove on_move,
-                   std::shared_ptr<const RoaTable> roas)
+                   std::shared_ptr<const RoaTable> roas, LiveRouteMap aggregates)
     : router_{router}, settings_{router.settings()}, on_move_{std::move(on_move)} {
   settings_.config = std::move(candidate);
+  settings_.hide_specifics = [all = std::move(aggregates)](Slot, ExportProfile& profile) {
+    hide_specifics(all, profile);
+  };
   settings_.meds = {*settings_.config, std::ranges::any_of(fates(), will_reflect)};
   has_takers_of_paths_ =
       has_takers_of_paths(router.config()) || has_takers_of_paths(*settings_.config);
@@ -136,9 +140,9 @@ Forecast::NeighborTally Forecast::tally(const SessionFate& fate) const {
 void Forecast::add_newcomer(const NeighborConfig& config) {
   const Link link = likely_link(router_, config.session);
   const Open ours = make_open(settings_.self_towards(config.session), config.session, false);
-  newcomers_[config.name].alone.set(
-      0,
-      {make_export_profile(settings_, config, link, full_agreement(ours), false), &unused_output_});
+  ExportProfile exports = make_export_profile(settings_, config, link, full_agreement(ours), false);
+  settings_.hide_specifics({}, exports);
+  newcomers_[config.name].alone.set(0, {std::move(exports), &unused_output_});
 }
 
 // The router's own would remember each next hop that it is asked about.
@@ -236,6 +240,7 @@ void Forecast::add_future(const SessionFate& fate) {
   ExportProfile exports = make_export_profile(
       settings_, successor, connection.link,
       is_kept ? connection.agreement : agreement_after_reset(neighbor, successor), draining);
+  settings_.hide_specifics(slot, exports);
   if (is_kept) exports.asks_to_linger = router_.output().profile(slot)->asks_to_linger;
   for (const Slot source : neighbor.slots()) {
     futures_[source] = {true, import_profile(fate, source, connection.link, connection.agreement),

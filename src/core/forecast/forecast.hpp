@@ -39,7 +39,8 @@ class Forecast {
   };
 
   Forecast(const Router& router, std::shared_ptr<const Config> candidate, OnMove on_move,
-           std::shared_ptr<const RoaTable> roas = nullptr);  // if not the router's
+           std::shared_ptr<const RoaTable> roas = nullptr,  // if not the router's
+           LiveRouteMap aggregates = {});                   // that would hide their specifics
 
   // Call whenever the router has run since the last sample.
   void follow_sessions();

@@ -33,8 +33,9 @@ std::optional<std::string_view> obstacle_at(const Router& router, const Neighbor
 void finish_table(Router& router, Instant now) {
   constexpr std::size_t rows_in_a_slice = 65536;
   do {
+    router.conditional_routes().run(now);
     router.rib().run(now, rows_in_a_slice);
-  } while (router.rib().is_busy());
+  } while (router.rib().is_busy() || router.conditional_routes().has_news());
 }
 
 }  // namespace
@@ -79,6 +80,7 @@ std::optional<std::string> obstacle(const Router& router) {
     return "a lost session's routes are being withdrawn";
   if (router.is_recovering()) return "a graceful restart is under way";
   if (router.rib().is_busy()) return "the table is being revised";
+  if (router.conditional_routes().has_leaving_routes()) return "an aggregate is being withdrawn";
   if (router.output().has_resends()) return "a neighbor is about to be sent the table";
   return std::nullopt;
 }

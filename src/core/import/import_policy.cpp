@@ -378,6 +378,9 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   }
   assessment.reach =
       reach_of(profile, usual, *effective, has_well_known, assessment.is_blackhole_request);
+  assessment.is_generated = is_default && profile.relationship == internal &&
+                            received.path.empty() &&
+                            has_tag(received, generated_tag(profile.own_asn));
   assessment.is_from_feed = profile.relationship == feed;
   assessment.is_served = profile.server != nullptr || profile.relationship == feed;
   if (assessment.rejection == Rejection::none && (profile.draining || has_well_known) &&

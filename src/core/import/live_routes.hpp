@@ -22,6 +22,7 @@ struct Lease {
 struct LiveRoute {
   Attributes attributes;
   std::string cause;  // for the operator
+  bool hides_specifics = false;
 };
 
 using LiveRouteMap = std::map<Prefix, LiveRoute>;

@@ -8,6 +8,7 @@
 #include "core/import/import_policy.hpp"
 #include "core/import/shared_catalogs.hpp"
 #include "core/policy/business_rules.hpp"
+#include "core/policy/condition_marks.hpp"
 #include "core/table/route_labels.hpp"
 #include "core/table/whereabouts.hpp"
 
@@ -34,6 +35,10 @@ void subtract(Prefixes some, Prefixes others, std::vector<Prefix>& difference) {
 
 bool is_default_route(const Prefix& prefix) { return prefix.length() == 0; }
 
+bool generates(const Config& config, DefaultRoute when) {
+  return std::ranges::count(config.neighbors, when, &NeighborConfig::default_route) != 0;
+}
+
 bool lists(const Config& config, const Prefix& prefix) {
   return std::ranges::any_of(config.originated, [&](const OriginatedGroup& group) {
     return std::ranges::binary_search(Prefixes{group.prefixes}, prefix);
@@ -52,6 +57,7 @@ void Originator::run_slice(std::size_t rows_in_a_slice) {
     compared += 1 + step();
     if (!difference_.empty()) changed += 1 + difference_.size();
   }
+  if (are_defaults_outdated()) offer_default_routes(*applied_);
   apply_batch();
   if (live_.has_changes()) follow_live_routes(most_compared);
 }
@@ -105,8 +111,10 @@ void Originator::follow_live_routes(std::size_t most_compared) {
       }
       offered_live_.erase(prefix);
       offer_words_.clear();
-      if (prefix.length() == 0 && wants_default(coming != nullptr ? *coming : *applied_))
-        pack_default(offer_words_);
+      if (prefix.length() == 0) {
+        pack_default(coming != nullptr ? *coming : *applied_, provided_[prefix.family()],
+                     offer_words_);
+      }
     }
     enter({&prefix, 1}, offer_words_);
   }
@@ -168,7 +176,7 @@ void Originator::end_pass() {
   } else if (std::exchange(has_additions_, false)) {
     pass_ = Pass::adding;
   } else {
-    offer_default_routes();
+    offer_default_routes(*target_);
     applied_ = std::exchange(target_, nullptr);
     review_awaiting_list();
   }
@@ -221,13 +229,16 @@ Prefixes Originator::counterpart(const Config& config, const OriginatedGroup& gr
 }
 
 // Only installed routes are advertised, so it is a real one; but it loses to any learned default.
-void Originator::offer_default_routes() {
-  const bool is_wanted = wants_default(*target_);
-  pack_default(offer_words_);
+void Originator::offer_default_routes(const Config& config) {
+  follows_providers_ = generates(config, DefaultRoute::while_provider);
+  provided_ = provided_families(table_.sources);
   for (const Family family : all_families) {
     const Prefix prefix = Prefix::default_route(family);
-    if (is_wanted && own_offer(prefix).empty()) enter({&prefix, 1}, offer_words_);
-    if (!is_wanted && is_offered(prefix, offer_words_)) enter({&prefix, 1}, {});
+    pack_default(config, provided_[family], offer_words_);
+    const std::vector<std::uint32_t> present = own_offer(prefix);
+    const bool is_originated =
+        !present.empty() && Offer{present}.assessment().reach != Reach::default_route_takers;
+    if (!is_originated && present != offer_words_) enter({&prefix, 1}, offer_words_);
   }
 }
 
@@ -248,18 +259,31 @@ void Originator::pack_own(const Attributes& attributes, std::vector<std::uint32_
   const Reach usual = is_default ? Reach::customers : Reach::everyone;
   const Reach of_blackhole = is_default ? Reach::internal : Reach::blackhole_takers;
   const Reach widest = attributes.has(Community::blackhole) ? of_blackhole : usual;
-  const Assessment assessment{
-      .preference = is_default ? own_default_preference : std::numeric_limits<std::uint32_t>::max(),
-      .reach = limit_by_communities(widest, attributes)};
+  const bool yields_at_colleagues = is_default || standby_mark_of(attributes.large_communities);
+  const Assessment assessment{.preference = yields_at_colleagues
+                                                ? own_default_preference
+                                                : std::numeric_limits<std::uint32_t>::max(),
+                              .reach = limit_by_communities(widest, attributes)};
   Offer::pack(assessment, attributes, nullptr, {}, offer);
 }
 
-void Originator::pack_default(std::vector<std::uint32_t>& offer) {
-  Offer::pack(Assessment{.reach = Reach::default_route_takers}, Attributes{}, nullptr, {}, offer);
+void Originator::pack_default(const Config& config, bool has_provider,
+                              std::vector<std::uint32_t>& offer) {
+  const bool is_conditional = generates(config, DefaultRoute::while_provider);
+  offer.clear();
+  if (!generates(config, DefaultRoute::always) && !(is_conditional && has_provider)) return;
+  const Assessment assessment{.reach = Reach::default_route_takers,
+                              .lacks_provider = is_conditional && !has_provider};
+  Offer::pack(assessment, Attributes{}, nullptr, {}, offer);
 }
 
-bool Originator::wants_default(const Config& config) {
-  return std::ranges::any_of(config.neighbors, &NeighborConfig::default_route);
+PerFamily<bool> Originator::provided_families(std::span<const Source> sources) {
+  PerFamily<bool> provided;
+  for (const Source& source : sources) {
+    if (source.relationship != Relationship::provider || !source.is_eligible()) continue;
+    for (const Family family : all_families) provided[family] |= source.accepted_of[family] != 0;
+  }
+  return provided;
 }
 
 Offer::Words Originator::offer_for(const OriginatedGroup& group, bool is_default) {

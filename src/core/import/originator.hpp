@@ -19,7 +19,7 @@ class Originator {
 
   void set_target(std::shared_ptr<const Config> config);
   [[nodiscard]] bool is_busy() const {
-    return is_walking() || live_.has_changes() || has_room_again();
+    return is_walking() || live_.has_changes() || has_room_again() || are_defaults_outdated();
   }
   [[nodiscard]] bool is_walking() const { return target_ || next_; }
   // Some prefixes may have gained a community that lets them out, and others have yet to go.
@@ -40,8 +40,11 @@ class Originator {
 
   static void pack_own(const Attributes& attributes, std::vector<std::uint32_t>& offer,
                        bool is_default = false);
-  static void pack_default(std::vector<std::uint32_t>& offer);
-  static bool wants_default(const Config& config);
+  // The default route that we generate. It leaves `offer` empty if no neighbor is to get one.
+  static void pack_default(const Config& config, bool has_provider,
+                           std::vector<std::uint32_t>& offer);
+  // The families in which a provider offers an accepted route.
+  static PerFamily<bool> provided_families(std::span<const Source> sources);
 
  private:
   // From one list to the next. New routes are first given catalogs. Then come the changes, so that
@@ -51,6 +54,9 @@ class Originator {
 
   [[nodiscard]] const Config* coming_list() const { return next_ ? next_.get() : target_.get(); }
   [[nodiscard]] bool has_room_again() const { return table_.prefixes.size() < prefixes_when_full_; }
+  [[nodiscard]] bool are_defaults_outdated() const {
+    return follows_providers_ && provided_ != provided_families(table_.sources);
+  }
   void offer_all_again();
   void apply_batch();
   std::size_t step();
@@ -62,7 +68,7 @@ class Originator {
   bool hand_over(const Prefix& prefix);
   void follow_live_routes(std::size_t most_compared);
   void review_awaiting_list();
-  void offer_default_routes();
+  void offer_default_routes(const Config& config);
   void enter(std::span<const Prefix> prefixes, Offer::Words offer);
   Offer::Words offer_for(const OriginatedGroup& group, bool is_default = false);
   // Our offer for the prefix, with its label in it. Empty if there is none.
@@ -77,6 +83,8 @@ class Originator {
   CatalogCutter cutter_;
   Pass pass_ = Pass::cutting;
   bool cuts_catalogs_ = false;
+  bool follows_providers_ = false;
+  PerFamily<bool> provided_;            // as the generated default routes have it
   bool offers_all_anew_ = false;        // since that has changed
   bool has_additions_ = false;          // that an earlier pass has left for a later one
   std::size_t prefixes_when_full_ = 0;  // in the table, if some of ours found no room

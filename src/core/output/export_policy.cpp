@@ -262,7 +262,10 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
   const auto lingers = request_to_linger(assessment, attributes_, is_reflected_, profile);
   attributes_.local_pref =
       is_own && assessment.source == local_slot ? own_route_preference : assessment.preference;
-  if (assessment.source == local_slot && assessment.preference == own_default_preference)
+  const bool is_made_up =
+      assessment.source == local_slot && assessment.reach == Reach::default_route_takers;
+  if (is_made_up ||
+      (assessment.source == local_slot && assessment.preference == own_default_preference))
     attributes_.local_pref = 0;
   if (lingers) attributes_.add(Community::graceful_shutdown);
   const bool asks_to_discard = is_request(offer, attributes_);
@@ -293,7 +296,8 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
   if (source.state == SourceState::doubted) attributes_.local_pref = 0;
   remove_tags(attributes_, profile.own_asn);
   if (lingers) attributes_.add(linger_tag(profile.own_asn));
-  if (is_tagged) attributes_.add(customer_tag(profile.own_asn));
+  if (is_tagged && !is_made_up) attributes_.add(customer_tag(profile.own_asn));
+  if (is_made_up || assessment.is_generated) attributes_.add(generated_tag(profile.own_asn));
   if (asks_to_discard) attributes_.add(discard_tag(profile.own_asn));
   return verdict;
 }

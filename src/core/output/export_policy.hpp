@@ -38,6 +38,7 @@ struct ExportProfile {
   Relationship relationship = Relationship::customer;
   bool reflector_client = false;
   bool takes_default_route = false;
+  bool default_needs_provider = false;  // if it is one that we generate
   bool takes_blackholes = false;
   bool remove_private_as = false;
   bool takes_own_as = false;       // in a path

@@ -60,6 +60,7 @@ Entitlement::Entitlement(const ExportProfile& profile)
       is_client{profile.server != nullptr},
       is_reflector_client{profile.reflector_client},
       takes_default_route{profile.takes_default_route},
+      default_needs_provider{profile.default_needs_provider},
       takes_blackholes{profile.takes_blackholes},
       takes_own_as{profile.takes_own_as},
       families{profile.families},
@@ -127,6 +128,7 @@ void Recipients::add_to_audiences(unsigned position, const Entitlement& its) {
   include_if(is_collector, masks_.collectors);
   include_if(its.is_reflector_client, masks_.reflector_clients);
   include_if(its.takes_default_route, masks_.default_route_takers);
+  include_if(its.default_needs_provider, masks_.needing_a_provider);
   include_if(is_internal || its.takes_blackholes, masks_.blackhole_takers);
   include_if(its.is_client, masks_.clients);
   for (const Family family : all_families) {
@@ -211,6 +213,8 @@ const char* Recipients::why_excluded(const Table& table, OfferId offer, Family f
   if ((within_reach(assessment) & bit(position)) == 0) {
     if (assessment.reach == Reach::internal) return why_only_internal(table, offer);
     if (assessment.reach == Reach::customers) return why_only_to_customers(table, offer);
+    if (assessment.lacks_provider && (masks_.needing_a_provider & bit(position)) != 0)
+      return "no provider of this router offers a route of this family";
     constexpr std::array reasons{
         "the route carries no-advertise",
         "",
@@ -237,6 +241,8 @@ SlotMask Recipients::within_reach(Assessment assessment) const {
     case Reach::everyone:
       return masks_.all;
     case Reach::default_route_takers:  // the default that we make up, or an internal neighbor's
+      if (assessment.lacks_provider)
+        return masks_.default_route_takers & ~masks_.needing_a_provider;
       return masks_.default_route_takers | (assessment.source == local_slot ? 0 : masks_.internal);
     case Reach::blackhole_takers:
       return masks_.blackhole_takers;

@@ -39,6 +39,7 @@ struct Entitlement {
   bool is_client;  // of a route server
   bool is_reflector_client;
   bool takes_default_route;
+  bool default_needs_provider;
   bool takes_blackholes;
   bool takes_own_as;
   PerFamily<bool> families;
@@ -125,6 +126,7 @@ class Recipients {
     SlotMask reflector_clients = 0;
     SlotMask keeping_reflected_next_hops = 0;
     SlotMask default_route_takers = 0;
+    SlotMask needing_a_provider = 0;
     SlotMask blackhole_takers = 0;
     SlotMask plain_external = 0;
     SlotMask discerning = 0;

@@ -12,6 +12,7 @@ namespace kestrel {
 inline constexpr std::uint32_t own_route_preference = 400;
 // An originated default route wins at its own router, by this. It goes to our other routers with
 // LOCAL_PREF 0, or it would displace the providers' default routes by which we forward it.
+// So does a route that stands by for a learned one.
 inline constexpr std::uint32_t own_default_preference = 0xffff'fffe;
 
 // Beside GRACEFUL_SHUTDOWN on an internal session, in place of 0: let the route linger.
@@ -32,6 +33,9 @@ constexpr LargeCommunity discard_tag(Asn own) { return {std::to_underlying(own),
 // end in a neighbor's AS, and none has this number (RFC 7300).
 constexpr LargeCommunity linger_tag(Asn own) { return {std::to_underlying(own), 1, 4294967295}; }
 
+// Marks a generated default route on internal sessions. No AS has this number either.
+constexpr LargeCommunity generated_tag(Asn own) { return {std::to_underlying(own), 1, 65535}; }
+
 // A looking glass takes OUR_ASN:1101:N for our reason to reject a route.
 constexpr bool is_reason(LargeCommunity community, Asn own) {
   return Asn{community.global} == own && community.first == 1101;
@@ -49,7 +53,7 @@ inline bool has_customer_tag(const Attributes& attributes, Asn own) {
 inline void remove_tags(Attributes& attributes, Asn own) {
   std::erase_if(attributes.large_communities, [&](LargeCommunity community) {
     return community == customer_tag(own) || community == discard_tag(own) ||
-           community == linger_tag(own);
+           community == linger_tag(own) || community == generated_tag(own);
   });
 }
 

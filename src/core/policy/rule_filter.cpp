@@ -43,6 +43,7 @@ class RuleFilter final : public Filter {
   }
 
   [[nodiscard]] const Rules& rules() const { return rules_; }
+  [[nodiscard]] FilterContext context() const { return context_; }
   [[nodiscard]] std::size_t prefix_test_count() const { return prefix_tests_.size(); }
 
   [[nodiscard]] bool depends_on_prefix() const override { return !prefix_tests_.empty(); }
@@ -284,6 +285,15 @@ std::expected<std::shared_ptr<const Filter>, std::string> make_filter(const Rule
                     filter->prefix_test_count(), max_prefix_tests)};
   }
   return filter;
+}
+
+std::optional<std::shared_ptr<const Filter>> with_first_rule(Rule rule, const Filter* filter) {
+  const auto* rest = dynamic_cast<const RuleFilter*>(filter);
+  Rules rules = rest != nullptr ? rest->rules() : Rules{};
+  rule.spares_requests = rule.spares_requests && make_requests(rules);
+  rules.insert(rules.begin(), std::make_shared<const Rule>(std::move(rule)));
+  const auto made = make_filter(rules, rest != nullptr ? rest->context() : FilterContext{});
+  return made ? std::optional{*made} : std::nullopt;
 }
 
 bool have_same_reason_codes(const Filter& one, const Filter& other) {

@@ -18,6 +18,9 @@ inline constexpr std::size_t max_prefix_tests = 64;
 std::expected<std::shared_ptr<const Filter>, std::string> make_filter(const Rules& rules,
                                                                       FilterContext context);
 
+// For one of those, or null. Nothing if the result would have too many prefix tests.
+std::optional<std::shared_ptr<const Filter>> with_first_rule(Rule rule, const Filter* filter);
+
 // For two of those. A fingerprint leaves the codes out, since they decide nothing.
 bool have_same_reason_codes(const Filter& one, const Filter& other);
 

@@ -63,14 +63,18 @@ class Survey {
     for (const LinkAddress& address : host.host_addresses()) note(address);
   }
 
+  [[nodiscard]] std::vector<Prefix>::const_iterator witness_of(const Origination& rule) const {
+    return std::ranges::find_if(rule.witnesses, [&](auto& it) { return has(it); });
+  }
+
   void add(const Origination& rule) {
-    const auto witness = std::ranges::find_if(rule.witnesses, [&](auto& it) { return has(it); });
+    const auto witness = witness_of(rule);
     for (const auto& [prefix, attributes] : rule.prefixes) {
       if (rule.witnesses.empty() ? !has(prefix) : witness == rule.witnesses.end()) continue;
       const std::string cause =
           fmt::format("the host has {} ({})", to_string(rule.witnesses.empty() ? prefix : *witness),
                       rule.location);
-      routes_.try_emplace(prefix, attributes, cause);
+      routes_.try_emplace(prefix, attributes, cause, rule.hides_specifics);
     }
     if (rule.takes_connected) {
       for (const Prefix& subnet : subnets_) offer(rule, subnet, "connected");
@@ -111,27 +115,31 @@ class Survey {
 
 }  // namespace
 
-LiveRouteMap host_routes(const Config& config, const NetworkView& host) {
+HostFindings host_routes(const Config& config, const NetworkView& host) {
   if (config.originations.empty()) return {};
   Survey survey{host};
-  for (const Origination& rule : config.originations) survey.add(rule);
-  return std::move(survey).finish();
+  HostFindings findings;
+  for (std::size_t table = 0; const Origination& rule : config.originations) {
+    if (!rule.follows_learned_routes()) {
+      survey.add(rule);
+    } else if (!rule.witnesses.empty() && survey.witness_of(rule) == rule.witnesses.end()) {
+      findings.without_witness.insert(table);
+    }
+    ++table;
+  }
+  findings.routes = std::move(survey).finish();
+  return findings;
 }
 
-std::vector<std::string> conditions_for(const Config& config, const Prefix& prefix) {
-  std::vector<std::string> conditions;
-  for (const Origination& rule : config.originations) {
-    if (std::ranges::count(rule.prefixes, prefix, &ConditionalPrefix::prefix) == 0) continue;
-    std::vector<std::string> witnesses;
-    witnesses.reserve(rule.witnesses.size());
-    for (const Prefix& witness : rule.witnesses) witnesses.push_back(to_string(witness));
-    if (witnesses.empty()) witnesses.push_back(to_string(prefix));
-    conditions.push_back(
-        fmt::format("the host has no working route or address for {} ({}); Kestrel's own kernel "
-                    "routes do not count",
-                    fmt::join(witnesses, " or "), rule.location));
-  }
-  return conditions;
+std::string condition_of_host(const Origination& rule, const Prefix& prefix) {
+  std::vector<std::string> witnesses;
+  witnesses.reserve(rule.witnesses.size());
+  for (const Prefix& witness : rule.witnesses) witnesses.push_back(to_string(witness));
+  if (witnesses.empty()) witnesses.push_back(to_string(prefix));
+  return fmt::format(
+      "the host has no working route or address for {} ({}); Kestrel's own kernel routes do not "
+      "count",
+      fmt::join(witnesses, " or "), rule.location);
 }
 
 std::vector<std::string> why_not_redistributed(const Config& config, const NetworkView& host,

@@ -197,6 +197,7 @@ ExportProfile Neighbor::export_profile(const Connection& connection) const {
                           draining_ || (parts_.is_departing && !helps_us_restart()));
   profile.asks_to_linger =
       profile.relationship == Relationship::internal && is_lingering() && !parts_.is_departing;
+  parts_.settings.hide_specifics(slot_, profile);
   return profile;
 }
 

@@ -18,6 +18,8 @@ struct RouterSettings {
   std::function<bool(Slot, const Attributes&)> discards_next_hop;
   std::function<std::shared_ptr<const GuardedPrefixes>(Slot)> guarded_prefixes{};
   MedStance meds;
+  // Adds the rule by which that neighbor gets no routes inside our aggregates.
+  std::function<void(Slot, ExportProfile&)> hide_specifics{};
 
   [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
   [[nodiscard]] Speaker self_towards(const SessionConfig& neighbor) const {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/router/conditional_routes.hpp"
 #include "core/router/historian.hpp"
 #include "core/router/neighbor.hpp"
 #include "core/router/reception.hpp"
@@ -92,6 +93,8 @@ class Router {
   }
   [[nodiscard]] const Originator& originator() const { return parts_.rib.originator(); }
   [[nodiscard]] LiveRoutes& live_routes() { return parts_.rib.originator().live(); }
+  [[nodiscard]] ConditionalRoutes& conditional_routes() { return conditional_; }
+  [[nodiscard]] const ConditionalRoutes& conditional_routes() const { return conditional_; }
   // Null unless follow_host() has been called.
   [[nodiscard]] const NetworkView* host_view() const { return host_view_; }
   // Null without [fib].
@@ -136,6 +139,7 @@ class Router {
   Reception reception_;
   Scheduler scheduler_{parts_, roster_};
   Historian historian_{*this};
+  ConditionalRoutes conditional_;
   const NetworkView* host_view_ = nullptr;
   std::optional<Recovery> recovery_;
   Instant recovery_due_ = never;

@@ -59,6 +59,8 @@ struct Assessment {  // NOLINT(cppcoreguidelines-pro-type-member-init)
   bool is_from_feed : 1;
   Linger linger : 2;
   Reach reach : 4;
+  bool is_generated : 1;    // a colleague's default route that stands in for a learned one
+  bool lacks_provider : 1;  // our own such route, while no provider offers that family
 
   [[nodiscard]] bool is_steered() const { return reach == Reach::chosen_clients; }
 };

@@ -23,7 +23,9 @@ class Rank {
     const PackedAttributes attributes = offer.attributes();
     const bool has_tie_breakers =
         attributes.med() != 0 || attributes.originator() || attributes.cluster_list_length() != 0;
-    bits_ = tier_of(assessment) | std::uint64_t{~assessment.preference} << preference_shift |
+    // No rule can put a colleague's generated default route above ours.
+    const std::uint32_t demerit = is_made_up(assessment) ? 0 : ~assessment.preference;
+    bits_ = tier_of(assessment) | std::uint64_t{demerit} << preference_shift |
             attributes.path().size() << length_shift |
             unsigned{std::to_underlying(offer.origin())} << origin_shift |
             (has_tie_breakers ? tie_breakers_flag : 0) | (offer.is_tailed() ? tailed_flag : 0) |
@@ -44,12 +46,12 @@ class Rank {
   static constexpr unsigned tailed_flag = 1U << 5;
   static constexpr unsigned lingers_flag = 1U << 6;
 
+  static bool is_made_up(Assessment of) { return of.source == local_slot && of.preference == 0; }
   // Routes that carry no traffic of ours lose even to those of a link in doubt.
   static std::uint64_t tier_of(Assessment of) {
     if (of.rejection != Rejection::none) return ineligible;
     if (of.is_served) return std::uint64_t{of.is_from_feed ? 3U : 2U} << tier_shift;
-    const bool is_made_up_default = of.source == local_slot && of.preference == 0;
-    return std::uint64_t{is_made_up_default} << tier_shift;
+    return std::uint64_t{is_made_up(of) || of.is_generated} << tier_shift;
   }
 
   std::uint64_t bits_ = ineligible;

@@ -46,6 +46,7 @@ struct Source {
   std::size_t received = 0;            // prefixes, before policy
   std::size_t accepted = 0;
   PerFamily<std::uint32_t> received_of;  // not kept up once it is lost
+  PerFamily<std::uint32_t> accepted_of;
   bool takes_catalogs = false;
   bool is_kestrel = false;        // its OPEN has one of our own capabilities
   bool may_offer_spares = false;  // iBGP routes that it does not use itself

@@ -109,6 +109,17 @@ std::shared_ptr<const Filter> compile(const Rules& rules, FilterContext context,
   return *filter;
 }
 
+void check_room_to_hide(const Config& config, const NeighborConfig& neighbor,
+                        const Section& section) {
+  if (std::ranges::none_of(config.originations, &Origination::hides_specifics)) return;
+  const Rule hiding{
+      .conditions = {{match::PrefixIn{std::make_shared<PrefixList>(PrefixList::Builder{})}}}};
+  if (with_first_rule(hiding, neighbor.export_filter.get())) return;
+  section.value().fail(fmt::format(
+      "hide_specifics needs one of the {} prefix lists and RPKI tests that export rules may use",
+      max_prefix_tests));
+}
+
 }  // namespace
 
 FilterReader::FilterReader(const Section& file, const Section& router, Config& config)
@@ -225,7 +236,9 @@ SharedPrefixList FilterReader::own_prefixes(bool with_parts) {
   for (const OriginatedGroup& group : config_.originated)
     std::ranges::for_each(group.prefixes, add);
   for (const Origination& origination : config_.originations) {
-    std::ranges::for_each(origination.prefixes, add, &ConditionalPrefix::prefix);
+    for (const ConditionalPrefix& one : origination.prefixes) {
+      if (!origination.stands_by_for(one.prefix)) add(one.prefix);
+    }
   }
   return list = std::make_shared<const PrefixList>(std::move(builder));
 }
@@ -338,6 +351,7 @@ void FilterReader::read(const Section& section, NeighborConfig& neighbor) {
                is_internal || neighbor.blackhole || make_requests(export_chain) ||
                    session.relationship == Relationship::route_server_client},
               section);
+  if (is_provider_or_peer(session.relationship)) check_room_to_hide(config_, neighbor, section);
   missing_.note_rules(neighbor, !import_chain.empty(), !export_chain.empty());
   missing_.note(neighbor, config_.asn, has_baseline, is_listed);
 }

@@ -27,7 +27,7 @@ constexpr auto foreign_keys = std::to_array<ForeignKey>({
     {"multipath maximum_paths merge_paths ecmp", R"(set "multipath" in [fib])"},
     {"confederation confederation_member", "Kestrel has no confederations"},
     {"dampening damping route_flap_damping", "Kestrel has no flap damping"},
-    {"aggregate aggregate_address", R"(Kestrel does not aggregate; list the aggregate under "originate")"},
+    {"aggregate aggregate_address", R"(Kestrel calls it [[originate]], with "while_learned" and "hide_specifics")"},
     {"vrf", R"(Kestrel has no VRFs; "table" in [fib] chooses the kernel's table)"},
     {"rs_client route_server_client", R"(write relationship = "route-server-client")"},
     {"multihop ebgp_multihop", "not needed: a neighbor may be any number of hops away"},

@@ -191,6 +191,16 @@ bool flag_only_for(const Section& neighbor, std::string_view key, bool fits, std
   return set;
 }
 
+DefaultRoute read_default_route(const Section& neighbor, bool fits) {
+  const auto value = neighbor.find("default_route");
+  if (!value || value->node().value_exact<bool>() == false) return DefaultRoute::no;
+  if (!fits) value->fail("is only for a customer or a neighbor in our own AS");
+  if (value->node().is_boolean()) return DefaultRoute::always;
+  if (value->node().value_exact<std::string_view>() != "while-provider")
+    value->fail(R"(must be true, false or "while-provider")");
+  return DefaultRoute::while_provider;
+}
+
 void read_path_changes(const Section& section, NeighborConfig& neighbor) {
   const Relationship relationship = neighbor.session.relationship;
   const auto read = [&](std::string_view key) {
@@ -253,7 +263,7 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
       flag_only_for(section, "reflector_client", internal, "a neighbor in our own AS");
   neighbor.send_backup =
       flag_only_for(section, "send_backup", internal, "a neighbor in our own AS");
-  neighbor.default_route = flag_only_for(section, "default_route", customer, "a customer");
+  neighbor.default_route = read_default_route(section, customer || internal);
   const Relationship relationship = neighbor.session.relationship;
   neighbor.blackhole = flag_only_for(
       section, "blackhole", has_trait(relationship, trait::joins_blackholes),

@@ -11,7 +11,8 @@ namespace kestrel::config {
 namespace {
 
 constexpr auto origination_keys =
-    std::to_array<std::string_view>({"prefixes", "while_host_has", "from", "policy"});
+    std::to_array<std::string_view>({"prefixes", "while_host_has", "while_learned",
+                                     "unless_learned", "hide_specifics", "from", "policy"});
 
 void read_conditional_prefixes(const Section& section, Origination& rule) {
   std::set<Prefix> seen;
@@ -29,23 +30,48 @@ void read_conditional_prefixes(const Section& section, Origination& rule) {
   }
 }
 
+std::vector<PrefixRange> read_ranges(const Section& section, std::string_view key) {
+  std::vector<PrefixRange> ranges;
+  for (const Value& item : section.items(key)) ranges.push_back(item.parsed(parse_prefix_range));
+  return ranges;
+}
+
+void read_learned_conditions(const Section& section, Origination& rule) {
+  rule.while_learned = read_ranges(section, "while_learned");
+  rule.unless_learned = read_ranges(section, "unless_learned");
+  rule.hides_specifics = section.flag("hide_specifics");
+  const auto is_own = [&](const PrefixRange& range) {
+    return range == PrefixRange::exactly(range.prefix) &&
+           std::ranges::count(rule.prefixes, range.prefix, &ConditionalPrefix::prefix) != 0;
+  };
+  if (!rule.while_learned.empty() && std::ranges::all_of(rule.while_learned, is_own)) {
+    section.require("while_learned")
+        .fail(R"(can never hold, as it ignores this table's own prefixes; add "le" and a length)");
+  }
+  for (const ConditionalPrefix& one : rule.prefixes) {
+    if (rule.hides_specifics && one.prefix.length() == 0)
+      section.require("hide_specifics").fail("providers and peers never get our default route");
+  }
+}
+
 Origination read_origination(const Value& value) {
   const Section section = origination_section(value);
   const bool has_prefixes = section.find("prefixes").has_value();
   if (has_prefixes == section.find("from").has_value()) {
     value.fail(R"(needs either "prefixes" or "from")");
   }
-  if (const auto stray = section.find(has_prefixes ? "policy" : "while_host_has")) {
-    stray->fail(has_prefixes ? R"(goes only with "from")" : R"(goes only with "prefixes")");
-  }
   for (const std::string_view key : origination_keys) {
-    if (const auto list = section.find(key); list && list->items().empty()) list->fail("is empty");
+    const auto given = section.find(key);
+    if (given && has_prefixes == (key == "from" || key == "policy"))
+      given->fail(has_prefixes ? R"(goes only with "from")" : R"(goes only with "prefixes")");
+    if (given && given->items().empty()) given->fail("is empty");
   }
   if (!has_prefixes && !section.find("policy")) {
     value.fail(R"("from" needs a "policy" that says which of the host's routes to originate)");
   }
   Origination rule{.location = value.location()};
   read_conditional_prefixes(section, rule);
+  read_learned_conditions(section, rule);
   for (const Value& item : section.items("from")) {
     const bool is_static =
         item.one_of(std::to_array<std::string_view>({"connected", "static"})) == 1;

@@ -14,6 +14,9 @@ class Campaign {
       : net_{seed}, dice_{net_.world().dice}, settings_{settings} {}
 
   Outcome run() {
+    for (RouterIndex router = 0; settings_.has_aggregates && router < net_.size(); ++router) {
+      if (dice_.one_in(2)) origins_.aggregate(router);
+    }
     if (settings_.has_features) {
       features_.emplace(net_, layout_, origins_, std::bind_front(&Campaign::undo_later, this));
     }
@@ -176,6 +179,7 @@ class Campaign {
   }
 
   void strike() {
+    if (settings_.has_aggregates && dice_.one_in(2)) origins_.aggregate(dice_.below(net_.size()));
     for (unsigned changes = features_ ? dice_.below(3) : 0; changes > 0; --changes) {
       const auto [router, neighbor] = any_link();
       features_->change(router, neighbor);

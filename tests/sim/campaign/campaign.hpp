@@ -16,6 +16,7 @@ struct CampaignSettings {
   bool has_liars = false;  // see world/liar.hpp
   bool has_reflected_meds = false;
   bool has_upgrades = false;
+  bool has_aggregates = false;
   bool has_rests = false;  // of BFD
   bool is_narrated = false;
   bool records_tables = false;

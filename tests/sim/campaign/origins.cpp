@@ -29,6 +29,19 @@ void Origins::churn(RouterIndex router) {
   }
 }
 
+void Origins::aggregate(RouterIndex router) {
+  auto& aggregates = net_.node(router).edit().aggregates;
+  std::erase_if(aggregates, [&](const auto&) { return dice_.one_in(2); });
+  for (unsigned count = dice_.below(3); count > 0; --count) {
+    const Prefix part = prefix_at(dice_.below(layout_.prefixes));
+    const Prefix whole{part.address(), part.length() - dice_.between(1, 6)};
+    const bool hides = !dice_.one_in(4);
+    aggregates[whole] = {dice_.one_in(2) ? whole : part, hides};
+    narrate(net_.world(), "r{} aggregates {} while it learns from {}, hiding: {}", router,
+            to_string(whole), to_string(aggregates[whole].range), hides);
+  }
+}
+
 void Origins::copy_to_an_internal_neighbor(RouterIndex router) {
   const Blueprint& model = net_.node(router).edit();
   std::vector<RouterIndex> internal;

@@ -16,6 +16,8 @@ class Origins {
   // Gives other communities to one prefix in `odds`.
   void retag(RouterIndex router, unsigned odds);
   // Announces, withdraws, or gives other communities.
+  // Gives the router other aggregates.
+  void aggregate(RouterIndex router);
   void churn(RouterIndex router);
   // Gives up all its prefixes for ones that nobody has seen.
   // Both may then cut the same catalogs.

@@ -138,6 +138,12 @@ std::vector<Origination> make_originations(const Blueprint& blueprint) {
     for (const Prefix& witness : witnesses) text += fmt::format("'{}', ", to_string(witness));
     text += "]\n";
   }
+  for (const auto& [prefix, aggregate] : blueprint.aggregates) {
+    text += fmt::format(
+        "[[originate]]\nprefixes = '{}'\nwhile_learned = '{} le {}'\nhide_specifics = {}\n",
+        to_string(prefix), to_string(aggregate.range), address_bits(prefix.family()),
+        aggregate.hides_specifics);
+  }
   if (blueprint.host_policy) {
     text += "[[originate]]\nfrom = ['connected', 'static']\npolicy = 'host'\n";
     for (const Rule& rule : *blueprint.host_policy) text += to_toml(rule, "policy.host");

@@ -109,6 +109,12 @@ struct Conditional {
   std::set<Prefix> witnesses;
 };
 
+// An [[originate]] with `while_learned`.
+struct Aggregate {
+  Prefix range;  // and all its parts. It lies in the aggregate
+  bool hides_specifics = false;
+};
+
 // What `kestrelctl announce` has said.
 struct Announced {
   Communities communities;
@@ -121,6 +127,7 @@ struct Blueprint {
   std::map<Prefix, Communities> originated;
   std::optional<Asn> second_number;  // of its member
   std::vector<Conditional> conditional;
+  std::map<Prefix, Aggregate> aggregates;
   std::optional<Policy> host_policy;  // originates connected and static routes
   std::map<Prefix, Announced> announced;
   HostState host;

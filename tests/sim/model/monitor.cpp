@@ -11,12 +11,26 @@ constexpr std::size_t most_histories = 1000;
 }  // namespace
 
 Tally& Tally::operator+=(const Tally& other) {
-  for (const auto counter :
-       {&Tally::messages, &Tally::announced, &Tally::withdrawn, &Tally::repeated,
-        &Tally::sessions_lost, &Tally::held, &Tally::announced_by_name, &Tally::bodies,
-        &Tally::refusals, &Tally::forgotten, &Tally::last_resorts, &Tally::suspicions,
-        &Tally::blackholes, &Tally::shared, &Tally::leases_ended, &Tally::second_choices,
-        &Tally::questions, &Tally::losses, &Tally::lies}) {
+  for (const auto counter : {&Tally::messages,
+                             &Tally::announced,
+                             &Tally::withdrawn,
+                             &Tally::repeated,
+                             &Tally::sessions_lost,
+                             &Tally::held,
+                             &Tally::announced_by_name,
+                             &Tally::bodies,
+                             &Tally::refusals,
+                             &Tally::forgotten,
+                             &Tally::last_resorts,
+                             &Tally::suspicions,
+                             &Tally::blackholes,
+                             &Tally::shared,
+                             &Tally::leases_ended,
+                             &Tally::second_choices,
+                             &Tally::questions,
+                             &Tally::losses,
+                             &Tally::hidden,
+                             &Tally::lies}) {
     this->*counter += other.*counter;
   }
   return *this;
@@ -196,6 +210,7 @@ std::optional<Route> Monitor::expected_for(const LiveSession& session, const Pre
 
 std::optional<Route> Monitor::expected(const Prefix& prefix) const {
   if (auto own = own_route(blueprint_, prefix)) return own;
+  if (auto aggregate = expected_aggregate(prefix)) return aggregate;
   return best_of(blueprint_, eligible(prefix), removes_meds_);
 }
 
@@ -223,13 +238,15 @@ void Monitor::check_converged() {
     check_kernel(prefix, forwarded);
     if (forwarded && route->from != nullptr && !route->discards) check_sharing(prefix);
     if (changed_at_.size() <= most_histories) check_history(prefix, route);
+    for (const auto& [index, session] : sessions_) check_hiding(session, prefix);
     if (route) ++routes;
     if (changed + time_to_send > witness_.world.now()) {
       fail(fmt::format("promise 3: still changes its mind about {}", to_string(prefix)));
     }
   }
   if (routes != router_.route_count()) fail("miscounts its routes");
-  if (!router_.is_table_settled()) fail("promise 3: still has work to do");
+  if (!router_.is_table_settled() || router_.conditional_routes().has_leaving_routes())
+    fail("promise 3: still has work to do");
   for (const auto& [index, session] : sessions_) check_counters(session);
 }
 
@@ -294,8 +311,11 @@ bool Monitor::is_suspect(RouterIndex neighbor) const {
 }
 
 Side Monitor::side_of(const LiveSession& session) const {
-  return {blueprint_, *session.plan, session.neighbor->is_draining(),
-          session.socket->cable->traits.is_antique, removes_meds_};
+  Side side{blueprint_, *session.plan, session.neighbor->is_draining(),
+            session.socket->cable->traits.is_antique, removes_meds_};
+  if (std::ranges::any_of(router_.config().originations, &Origination::hides_specifics))
+    side.hides = [this, &session](const Prefix& prefix) { return hides(session, prefix); };
+  return side;
 }
 
 void Monitor::fail(const std::string& what) const {

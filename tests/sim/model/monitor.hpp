@@ -26,6 +26,7 @@ struct Tally {
   std::uint64_t second_choices = 0;  // sent to a route server's client in place of the best
   std::uint64_t questions = 0;
   std::uint64_t losses = 0;  // LOSS records
+  std::uint64_t hidden = 0;  // routes found rightly kept from a neighbor by an aggregate
   std::uint64_t lies = 0;    // records lost, changed or invented
 
   Tally& operator+=(const Tally& other);
@@ -93,6 +94,7 @@ class Monitor : private NeighborObserver, private TableObserver {
     const NeighborPlan* plan = nullptr;
     Instant suspect_deadline = never;  // promise 2's for its routes, while its link is suspect
     Instant quarantined_since = never;
+    std::uint64_t export_rules = 0;  // their fingerprint
   };
   struct Stay {
     const NeighborPlan* from = nullptr;
@@ -145,6 +147,11 @@ class Monitor : private NeighborObserver, private TableObserver {
   void note_end_of_offer(const OfferChange& change);
   [[nodiscard]] std::vector<Route> eligible(const Prefix& prefix) const;
   [[nodiscard]] std::string gateway_of(const Address& hop) const;
+  [[nodiscard]] bool hides(const LiveSession& session, const Prefix& prefix) const;
+  [[nodiscard]] bool has_witness(const Prefix& prefix) const;
+  [[nodiscard]] std::optional<Route> expected_aggregate(const Prefix& prefix) const;
+  void review_aggregates();
+  void check_hiding(const LiveSession& session, const Prefix& prefix) const;
   void check_quarantine(LiveSession& session);
   void check_limits(const LiveSession& session) const;
   void check_history(const Prefix& prefix, const std::optional<Route>& route) const;
@@ -208,6 +215,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   ByPrefix<bool> touched_;
   ByPrefix<bool> unreviewed_;  // changed or withdrawn, and not yet seen right at every neighbor
   Instant review_at_;
+  std::set<Prefix> once_hiding_;
   std::set<RouterIndex> closed_at_a_limit_;
   bool has_all_changed_ = true;
   bool removes_meds_ = removes_meds();

@@ -19,6 +19,7 @@ void Monitor::when_busy() {
 }
 
 void Monitor::when_idle() {
+  review_aggregates();
   const Instant now = witness_.world.now();
   const bool is_audit = now >= audit_at_;
   const bool has_reloaded = std::exchange(has_all_changed_, false);

@@ -290,6 +290,8 @@ std::vector<Address> ecmp_set_of(const Blueprint& router, std::vector<Route> rou
 }
 
 std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route& route) {
+  if (side.hides && !route.attributes.has(Community::blackhole) && side.hides(prefix))
+    return std::nullopt;
   if (route.is_served()) {
     const std::optional<Attributes> sent = served(side, prefix, route);
     return sent && fits_in_an_update(side, prefix, *sent) ? sent : std::nullopt;

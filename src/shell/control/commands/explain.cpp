@@ -244,7 +244,7 @@ std::string absence_from_kernel(const Router& router, const Entry& entry, bool j
 std::string unmet_conditions(const Router& router, const Prefix& prefix, bool json) {
   const Originator& originator = router.originator();
   if (originator.is_listed(prefix) || originator.live().find(prefix) != nullptr) return {};
-  std::vector<std::string> reasons = conditions_for(router.config(), prefix);
+  std::vector<std::string> reasons = router.conditional_routes().unmet_conditions(prefix);
   if (const NetworkView* host = router.host_view()) {
     std::ranges::move(why_not_redistributed(router.config(), *host, prefix),
                       std::back_inserter(reasons));

@@ -54,12 +54,17 @@ OwnRoutes own_changes(const Config& running, const Config& candidate, std::vecto
 // The host is listed afresh, since the running daemon may have no reason to follow its routes.
 void compare_origination(const Config& running, Candidate& candidate) {
   const Config& config = *candidate.config;
-  LiveRoutes& live = candidate.live;
-  live.set_host_routes(
-      config.originations.empty()
-          ? LiveRouteMap{}
-          : host_routes(config, kernel::list_host(config.fib.value_or(FibConfig{}))));
+  LiveRoutes live;
+  live.set_host_routes(std::exchange(candidate.host.routes, {}));
+  while (live.has_changes()) live.take_change();
+  if (!config.originations.empty())
+    candidate.host = host_routes(config, kernel::list_host(config.fib.value_or(FibConfig{})));
+  live.set_host_routes(candidate.host.routes);
   std::vector<Prefix> changed;
+  for (const Origination& table : config.originations) {
+    if (!table.follows_learned_routes()) continue;
+    for (const ConditionalPrefix& one : table.prefixes) changed.push_back(one.prefix);
+  }
   while (live.has_changes()) changed.push_back(live.take_change());
   candidate.own_changes = own_changes(running, config, std::move(changed));
 }
@@ -86,9 +91,8 @@ std::shared_ptr<const Candidate> CandidateReader::read(const std::filesystem::pa
     throw CommandError{"another plan is under way"};
   }
   auto candidate = std::make_shared<Candidate>();
-  if (!run_if_memory_allows([&] { candidate->live.set_host_routes(from_host); }))
+  if (!run_if_memory_allows([&] { candidate->host.routes = from_host; }))
     throw CommandError{"there is not enough memory for a plan"};
-  while (candidate->live.has_changes()) candidate->live.take_change();
   const auto load = [candidate, path, own = daemon_.config_path, running = std::move(running)] {
     if (auto loaded = load_config(spelled_like(own, path), {}, running.get())) {
       keep_emptied_client_lists(*running, *loaded);

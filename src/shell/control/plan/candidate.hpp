@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/config/config.hpp"
-#include "core/import/live_routes.hpp"
+#include "core/router/host_routes.hpp"
 #include "shell/control/daemon_hooks.hpp"
 #include "shell/io/file_job.hpp"
 
@@ -20,7 +20,7 @@ struct Candidate {
   std::shared_ptr<const RoaTable> roas;  // if they all come from a file
   // Sorted: where origination differs from the running configuration's, and the default routes.
   std::vector<OwnRoute> own_changes;
-  LiveRoutes live;  // the host's, as they would be. No reload changes the announced ones
+  HostFindings host;  // as they would be
 };
 
 // Reads candidates on a thread, so that a large one delays no keepalive; and one at a time, since

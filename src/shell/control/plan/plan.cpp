@@ -1,8 +1,11 @@
 #include "shell/control/plan/plan.hpp"
 
 #include "core/forecast/forecast.hpp"
+#include "core/router/hidden_specifics.hpp"
+#include "core/router/learned_conditions.hpp"
 #include "shell/control/plan/unknowns.hpp"
 #include "shell/control/text/record.hpp"
+#include "shell/io/memory.hpp"
 
 namespace kestrel::control {
 namespace {
@@ -33,9 +36,7 @@ class Plan {
     if (!candidate_->config) throw CommandError{"{}", candidate_->error};
     if (running_ != router_.settings().config) throw CommandError{"a reload overtook the plan"};
     if (router_.has_dead_routes()) return now;
-    if (!forecast_)
-      forecast_.emplace(router_, candidate_->config, std::bind_front(&Plan::move, this),
-                        candidate_->roas);
+    if (!forecast_) begin_forecast();
     forecast_->follow_sessions();
     const Instant until = Clock::now() + slice_length;
     bool has_more = true;
@@ -47,6 +48,15 @@ class Plan {
   }
 
  private:
+  void begin_forecast() {
+    const auto judge = [&] {
+      conditional_ = routes_in_prospect(selection_, candidate_->config, candidate_->host);
+    };
+    if (!run_if_memory_allows(judge)) throw CommandError{"there is not enough memory for a plan"};
+    forecast_.emplace(router_, candidate_->config, std::bind_front(&Plan::move, this),
+                      candidate_->roas, aggregates_among(conditional_));
+  }
+
   bool step() {
     if (forecast_->needs_origins()) {
       if (next_page_ < selection_.page_count()) {
@@ -73,10 +83,11 @@ class Plan {
       Originator::pack_own(route.group->attributes(), words, is_default);
     } else if (const auto found = announced.find(route.prefix); found != announced.end()) {
       Originator::pack_own(found->second.route->attributes, words, is_default);
-    } else if (const LiveRoute* live = candidate_->live.find(route.prefix)) {
-      Originator::pack_own(live->attributes, words, is_default);
-    } else if (is_default && Originator::wants_default(*candidate_->config)) {
-      Originator::pack_default(words);
+    } else if (const auto live = conditional_.find(route.prefix); live != conditional_.end()) {
+      Originator::pack_own(live->second.attributes, words, is_default);
+    } else if (is_default) {
+      const PerFamily<bool> provided = Originator::provided_families(selection_.sources());
+      Originator::pack_default(*candidate_->config, provided[route.prefix.family()], words);
     }
     forecast_->add({{&route.prefix, 1}, 1, selection_.find(route.prefix), words});
   }
@@ -237,6 +248,7 @@ class Plan {
   PageId next_page_ = 0;
   std::string moves_;
   std::size_t move_count_ = 0;
+  LiveRouteMap conditional_;  // what [[originate]] would make of the present routes
   bool is_told_ = false;
 };
 
