@@ -162,3 +162,6 @@ def test_bad_settings_are_refused_with_their_line(network: Network) -> None:
         last_line = len(kestrel.write_config().read_text().splitlines())
         refusal = failure(kestrel, "reload")
         assert cause in refusal and f":{last_line}:" in refusal, refusal
+    kestrel.more_config = (table + 'while_learned = "0.0.0.0/0 le 24"\n') * 65
+    kestrel.write_config()
+    assert "more than 64 conditions" in failure(kestrel, "reload")

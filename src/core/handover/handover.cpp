@@ -33,9 +33,37 @@ std::optional<std::string_view> obstacle_at(const Router& router, const Neighbor
 void finish_table(Router& router, Instant now) {
   constexpr std::size_t rows_in_a_slice = 65536;
   do {
-    router.conditional_routes().run(now);
     router.rib().run(now, rows_in_a_slice);
-  } while (router.rib().is_busy() || router.conditional_routes().has_news());
+  } while (router.rib().is_busy());
+}
+
+void save_hiding(Router& router, Saver& state) {
+  for (const auto& [slot, aggregates] : router.conditional_routes().hidden()) {
+    if (router.output().profile(slot) == nullptr) continue;
+    state.group("hiding?", [&](Saver& record) {
+      record("neighbor", router.neighbor_at(slot)->config().name);
+      record("aggregate", std::vector(aggregates.begin(), aggregates.end()));
+    });
+  }
+}
+
+// A neighbor may have yet to read an aggregate, and then keeps its specifics.
+void load_conditional_routes(Router& router, Loader& state, Instant now) {
+  while (router.conditional_routes().has_news()) {
+    router.conditional_routes().run(now);
+    finish_table(router, now);
+  }
+  state.group("hiding?", [&](Loader& record) {
+    std::string name;
+    std::vector<Prefix> aggregates;
+    record("neighbor", name);
+    record("aggregate", aggregates);
+    Neighbor* neighbor = router.find_neighbor(name);
+    if (neighbor == nullptr) throw Error{"the state hides routes from an unknown neighbor"};
+    router.conditional_routes().hidden()[neighbor->slot()] = {aggregates.begin(), aggregates.end()};
+    neighbor->update_profiles();
+  });
+  if (router.rib().is_busy()) finish_table(router, now);
 }
 
 }  // namespace
@@ -80,7 +108,7 @@ std::optional<std::string> obstacle(const Router& router) {
     return "a lost session's routes are being withdrawn";
   if (router.is_recovering()) return "a graceful restart is under way";
   if (router.rib().is_busy()) return "the table is being revised";
-  if (router.conditional_routes().has_leaving_routes()) return "an aggregate is being withdrawn";
+  if (router.conditional_routes().is_about_to_change()) return "a conditional route is changing";
   if (router.output().has_resends()) return "a neighbor is about to be sent the table";
   return std::nullopt;
 }
@@ -110,6 +138,7 @@ void save(Router& router, Saver& state) {
   if (KernelTable* kernel = router.rib().kernel()) kernel->carry(state);
   save_catalogs(router, state);
   save_received_routes(router, state);
+  save_hiding(router, state);
   save_our_numbers(router, state);
   save_path_lists(router, state);
   save_sent_routes(router, state);
@@ -130,6 +159,7 @@ std::vector<std::string> load(Router& router, Loader& state, Instant now,
   load_received_routes(loading);
   progress.routes_known();
   finish_table(router, now);
+  load_conditional_routes(router, state, now);
   load_our_numbers(loading);
   load_path_lists(loading);
   std::vector<std::string> differing = load_sent_routes(loading);

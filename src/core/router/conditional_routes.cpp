@@ -58,7 +58,7 @@ bool ConditionalRoutes::has_news() const { return conditions_ && conditions_->ha
 
 Instant ConditionalRoutes::next_run(Instant now) const {
   if (has_news()) return now;
-  return owes_review_ || is_waiting() ? std::max(now, next_review_) : never;
+  return owes_review_ || !is_settled() ? std::max(now, next_review_) : never;
 }
 
 void ConditionalRoutes::advance(Instant now) {

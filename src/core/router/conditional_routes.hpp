@@ -39,15 +39,16 @@ class ConditionalRoutes {
   [[nodiscard]] Instant next_run(Instant now) const;
   // The table has changed since run().
   [[nodiscard]] bool has_news() const;
-  [[nodiscard]] bool is_settled() const { return !has_news() && !is_waiting(); }
+  [[nodiscard]] bool is_settled() const { return !is_about_to_change() && !awaits_output_; }
   [[nodiscard]] bool has_leaving_routes() const { return !leaving_.empty(); }
+  [[nodiscard]] bool is_about_to_change() const { return has_news() || !leaving_.empty() || !pauses_.empty(); }
+  // For a handover: the aggregates whose specifics each neighbor lacks. Update their profiles after
+  // a change.
+  [[nodiscard]] std::map<Slot, std::set<Prefix>>& hidden() { return hidden_; }
   // What each table that lists the prefix waits for.
   [[nodiscard]] std::vector<std::string> unmet_conditions(const Prefix& prefix) const;
 
  private:
-  [[nodiscard]] bool is_waiting() const {
-    return awaits_output_ || !leaving_.empty() || !pauses_.empty();
-  }
   void advance(Instant now);
   void judge(Instant now);
   [[nodiscard]] bool holds_back(std::size_t table, Instant now);

@@ -1,5 +1,7 @@
 #include "shell/config_file/originated.hpp"
 
+#include <fmt/format.h>
+
 #include <set>
 
 #include "shell/config_file/originated_list.hpp"
@@ -80,6 +82,22 @@ Origination read_origination(const Value& value) {
   return rule;
 }
 
+// A route is noted once for each range that it lies in. `wide` has those of the earlier tables.
+void check_overlaps(const Origination& rule, const Value& value, std::multiset<Prefix>& wide) {
+  constexpr unsigned most_narrow_lengths = 8;
+  constexpr std::size_t most_overlaps = 64;
+  for (const auto* ranges : {&rule.while_learned, &rule.unless_learned}) {
+    for (const auto& [prefix, shortest, longest] : *ranges) {
+      if (longest <= prefix.length() + most_narrow_lengths) continue;
+      wide.insert(prefix);
+      if (wide.count(prefix) > most_overlaps) {
+        value.fail(fmt::format("more than {} conditions follow the parts of {}; let prefixes with "
+                               "the same condition share a table", most_overlaps, to_string(prefix)));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Attributes parse_own_attributes(std::string_view text) {
@@ -92,7 +110,9 @@ Section origination_section(const Value& value) { return value.section(originati
 
 std::vector<Origination> read_originations(const Section& file) {
   std::vector<Origination> rules;
-  for (const Value& value : file.items("originate")) rules.push_back(read_origination(value));
+  std::multiset<Prefix> wide;
+  for (const Value& value : file.items("originate"))
+    check_overlaps(rules.emplace_back(read_origination(value)), value, wide);
   return rules;
 }
 

@@ -30,11 +30,13 @@ void Origins::churn(RouterIndex router) {
 }
 
 void Origins::aggregate(RouterIndex router) {
+  if (layout_.max_prefixes) return;  // which leaves no room for more
   auto& aggregates = net_.node(router).edit().aggregates;
   std::erase_if(aggregates, [&](const auto&) { return dice_.one_in(2); });
   for (unsigned count = dice_.below(3); count > 0; --count) {
     const Prefix part = prefix_at(dice_.below(layout_.prefixes));
-    const Prefix whole{part.address(), part.length() - dice_.between(1, 6)};
+    const Prefix whole{part.address(), part.length() - dice_.between(1, Aggregate::most_bits)};
+    net_.witness().aggregates.insert(whole);
     const bool hides = !dice_.one_in(4);
     aggregates[whole] = {dice_.one_in(2) ? whole : part, hides};
     narrate(net_.world(), "r{} aggregates {} while it learns from {}, hiding: {}", router,

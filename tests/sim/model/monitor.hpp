@@ -43,6 +43,7 @@ struct Witness {
   std::function<void(RouterIndex)> on_route_change;
   std::map<Asn, Asn> second_numbers;  // to the first
   std::set<Asn> clients;              // of the route server, which makes them peers
+  std::set<Prefix> aggregates;         // that any router has had
   catalogs::Library library;
   // Tests of the deadlines turn this off, so that a wait can last until one.
   bool checks_waits = true;
@@ -150,6 +151,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   [[nodiscard]] bool hides(const LiveSession& session, const Prefix& prefix) const;
   [[nodiscard]] bool has_witness(const Prefix& prefix) const;
   [[nodiscard]] std::optional<Route> expected_aggregate(const Prefix& prefix) const;
+  [[nodiscard]] bool has_met_a_cover_of(const Prefix& prefix) const;
   void review_aggregates();
   void check_hiding(const LiveSession& session, const Prefix& prefix) const;
   void check_quarantine(LiveSession& session);
