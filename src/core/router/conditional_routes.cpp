@@ -58,7 +58,7 @@ bool ConditionalRoutes::has_news() const { return conditions_ && conditions_->ha
 
 Instant ConditionalRoutes::next_run(Instant now) const {
   if (has_news()) return now;
-  return owes_review_ || !is_settled() ? std::max(now, next_review_) : never;
+  return owes_look_ || !is_settled() ? std::max(now, next_review_) : never;
 }
 
 void ConditionalRoutes::advance(Instant now) {
@@ -72,10 +72,21 @@ void ConditionalRoutes::advance(Instant now) {
     judge(now);
     return;
   }
-  // Any turn may have changed what a neighbor holds, so one review follows the last of them.
-  owes_review_ = now < next_review_ && !aggregates_.empty();
+  // Any turn may bring the kernel's verdict on an aggregate, so one look follows the last of them.
+  owes_look_ = now < next_review_ && !aggregates_.empty();
   if (now < next_review_) return;
-  review_hiding(now);
+  next_review_ = now + between_reviews;
+  if (needs_review_ || standing_ != standing_aggregates()) review_hiding(now);
+}
+
+std::vector<Prefix> ConditionalRoutes::standing_aggregates() const {
+  std::vector<Prefix> standing;
+  for (const Prefix& prefix : wanted_aggregates_) {
+    const auto choice = Selection{parts_.rib.table()}.find(prefix);
+    const std::optional<Route> route = choice ? choice->installed() : std::nullopt;
+    if (route && route->is_own() && !choice->is_refused_by_kernel()) standing.push_back(prefix);
+  }
+  return standing;
 }
 
 void ConditionalRoutes::judge(Instant now) {
@@ -135,7 +146,8 @@ void ConditionalRoutes::end_leaves(Instant now) {
 
 void ConditionalRoutes::review_hiding(Instant now) {
   next_review_ = now + between_reviews;
-  awaits_output_ = owes_review_ = false;
+  needs_review_ = owes_look_ = false;
+  standing_ = standing_aggregates();
   if (aggregates_.empty() && hidden_.empty()) return;
   for (const auto& neighbor : roster_.all()) {
     const Slot slot = neighbor->slot();
@@ -152,27 +164,29 @@ void ConditionalRoutes::review_hiding(Instant now) {
 }
 
 bool ConditionalRoutes::may_hide(const Prefix& aggregate, Slot slot, bool is_hidden) {
-  if (!conditions_->has_specifics(aggregate)) return true;
-  if (!wanted_aggregates_.contains(aggregate)) return false;
   const Rib& rib = parts_.rib;
-  const auto choice = Selection{rib.table()}.find(aggregate);
-  const std::optional<Route> route = choice ? choice->installed() : std::nullopt;
-  if (!route || !route->is_own()) {  // it is on its way, unless the table is full
-    awaits_output_ |= rib.originator().is_busy();
-    return is_hidden && rib.originator().is_busy();
+  if (!conditions_->has_specifics(aggregate) || rib.exporter().defers_announcements()) return true;
+  if (!wanted_aggregates_.contains(aggregate)) return false;
+  if (!std::ranges::binary_search(standing_, aggregate)) {
+    const bool is_on_its_way = rib.originator().is_busy();
+    needs_review_ |= is_on_its_way;
+    return is_hidden && is_on_its_way;
   }
-  if (choice->is_refused_by_kernel()) return false;
-  const PrefixId id = first_of(choice->group());
-  const PathSender* sender = rib.path_senders().find(slot);
-  if (sender != nullptr ? sender->held().has_any(id) : choice->is_advertised_to(slot)) return true;
+  const UniformChoice choice = Selection{rib.table()}.find(aggregate).value();
+  const PrefixId id = first_of(choice.group());
   ExportedRoute scratch;
-  const bool is_due = rib.exporter().preview(slot, id, route->id(), scratch).has_value();
-  awaits_output_ |= is_due && !is_hidden;
-  return is_due && is_hidden;
+  if (!rib.exporter().preview(slot, id, choice.installed().transform(&Route::id), scratch))
+    return false;
+  const PathSender* sender = rib.path_senders().find(slot);
+  if (is_hidden || (sender != nullptr ? sender->held().has_any(id) : choice.is_advertised_to(slot)))
+    return true;
+  needs_review_ = true;
+  return false;
 }
 
 void ConditionalRoutes::hide(Slot slot, ExportProfile& profile) {
   if (aggregates_.empty() || !is_provider_or_peer(profile.relationship)) return;
+  needs_review_ = true;  // the new rules may treat an aggregate otherwise
   std::set<Prefix>& hidden = hidden_[slot];
   // A new session holds nothing that it could lose.
   const bool is_new = parts_.rib.exporter().profile(slot) == nullptr;

@@ -39,9 +39,11 @@ class ConditionalRoutes {
   [[nodiscard]] Instant next_run(Instant now) const;
   // The table has changed since run().
   [[nodiscard]] bool has_news() const;
-  [[nodiscard]] bool is_settled() const { return !is_about_to_change() && !awaits_output_; }
+  [[nodiscard]] bool is_settled() const { return !is_about_to_change() && !needs_review_; }
   [[nodiscard]] bool has_leaving_routes() const { return !leaving_.empty(); }
-  [[nodiscard]] bool is_about_to_change() const { return has_news() || !leaving_.empty() || !pauses_.empty(); }
+  [[nodiscard]] bool is_about_to_change() const {
+    return has_news() || !leaving_.empty() || !pauses_.empty();
+  }
   // For a handover: the aggregates whose specifics each neighbor lacks. Update their profiles after
   // a change.
   [[nodiscard]] std::map<Slot, std::set<Prefix>>& hidden() { return hidden_; }
@@ -53,6 +55,7 @@ class ConditionalRoutes {
   void judge(Instant now);
   [[nodiscard]] bool holds_back(std::size_t table, Instant now);
   void end_leaves(Instant now);
+  [[nodiscard]] std::vector<Prefix> standing_aggregates() const;
   void review_hiding(Instant now);
   [[nodiscard]] bool may_hide(const Prefix& aggregate, Slot slot, bool is_hidden);
   void hide(Slot slot, ExportProfile& profile);
@@ -64,13 +67,14 @@ class ConditionalRoutes {
   std::unique_ptr<LearnedConditions> conditions_;  // null unless a table needs them
   LiveRouteMap aggregates_;                        // all that may hide their specifics
   std::set<Prefix> wanted_aggregates_;
+  std::vector<Prefix> standing_;             // those of them that were installed at the last review
   std::map<Prefix, Instant> leaving_;        // aggregates that wait for their specifics, until then
   std::map<Slot, std::set<Prefix>> hidden_;  // the aggregates whose specifics a neighbor lacks
   std::set<std::size_t> announcing_;         // tables
   std::map<std::size_t, Instant> pauses_;    // of tables that gave way to another router's
   bool was_deferring_ = false;
-  bool awaits_output_ = false;
-  bool owes_review_ = false;
+  bool needs_review_ = false;
+  bool owes_look_ = false;
   Instant next_review_;
 };
 

@@ -91,8 +91,10 @@ void check_overlaps(const Origination& rule, const Value& value, std::multiset<P
       if (longest <= prefix.length() + most_narrow_lengths) continue;
       wide.insert(prefix);
       if (wide.count(prefix) > most_overlaps) {
-        value.fail(fmt::format("more than {} conditions follow the parts of {}; let prefixes with "
-                               "the same condition share a table", most_overlaps, to_string(prefix)));
+        value.fail(
+            fmt::format("more than {} conditions follow the parts of {}; let prefixes with "
+                        "the same condition share a table",
+                        most_overlaps, to_string(prefix)));
       }
     }
   }

@@ -35,7 +35,7 @@ void Origins::aggregate(RouterIndex router) {
   std::erase_if(aggregates, [&](const auto&) { return dice_.one_in(2); });
   for (unsigned count = dice_.below(3); count > 0; --count) {
     const Prefix part = prefix_at(dice_.below(layout_.prefixes));
-    const Prefix whole{part.address(), part.length() - dice_.between(1, Aggregate::most_bits)};
+    const Prefix whole{part.address(), part.length() - dice_.between(1, 6)};
     net_.witness().aggregates.insert(whole);
     const bool hides = !dice_.one_in(4);
     aggregates[whole] = {dice_.one_in(2) ? whole : part, hides};

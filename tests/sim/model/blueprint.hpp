@@ -111,8 +111,6 @@ struct Conditional {
 
 // An [[originate]] with `while_learned`.
 struct Aggregate {
-  static constexpr unsigned most_bits = 6;  // by which it is shorter than its parts
-
   Prefix range;  // and all its parts. It lies in the aggregate
   bool hides_specifics = false;
 };

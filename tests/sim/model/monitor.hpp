@@ -43,7 +43,7 @@ struct Witness {
   std::function<void(RouterIndex)> on_route_change;
   std::map<Asn, Asn> second_numbers;  // to the first
   std::set<Asn> clients;              // of the route server, which makes them peers
-  std::set<Prefix> aggregates;         // that any router has had
+  std::set<Prefix> aggregates;        // that any router has had
   catalogs::Library library;
   // Tests of the deadlines turn this off, so that a wait can last until one.
   bool checks_waits = true;

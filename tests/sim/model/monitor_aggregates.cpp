@@ -42,11 +42,9 @@ std::optional<Route> Monitor::expected_aggregate(const Prefix& prefix) const {
 
 // The packets of an own prefix may follow a customer's aggregate, which the system tests check.
 bool Monitor::has_met_a_cover_of(const Prefix& prefix) const {
-  for (unsigned less = 1; less <= std::min(Aggregate::most_bits, prefix.length()); ++less) {
-    const Prefix wider{prefix.address(), prefix.length() - less};
-    if (witness_.aggregates.contains(wider) && changed_at_.contains(wider)) return true;
-  }
-  return false;
+  return std::ranges::any_of(witness_.aggregates, [&](const Prefix& wider) {
+    return is_inside(prefix, wider) && changed_at_.contains(wider);
+  });
 }
 
 // A change of what is hidden is like a reload.

@@ -27,6 +27,21 @@ std::string hiding_aggregate() {
   return while_learned(block, "11.0.0.0/16 le 32") + "hide_specifics = true\n";
 }
 
+// With a customer and a provider.
+Config border_config(const std::string& tables) {
+  const auto* neighbors =
+      "[[neighbor]]\naddress = '10.0.0.2'\nasn = 200\nrelationship = 'customer'\npassive = true\n"
+      "[[neighbor]]\naddress = '10.0.0.3'\nasn = 300\nrelationship = 'provider'\npassive = true\n";
+  return parse_config(
+             "[router]\nasn = 100\nid = '10.0.0.1'\nhold_time = 3600\n" + tables + neighbors,
+             "story.toml")
+      .value();
+}
+Attributes from_the_customer() {
+  return {.path = {Asn{200}}, .next_hop = Address::parse("10.0.0.2").value()};
+}
+constexpr CatalogBook::Terms terms{.dialect = {.four_byte_as = true}};
+
 struct Conditions : testing::Test {
   void offer(unsigned router, std::string_view prefix, bool is_offered = true) {
     LiveRoutes& live = net[router].live_routes();
@@ -123,6 +138,44 @@ TEST_F(Conditions, RoutersThatGiveWayToEachOtherSettle) {
   net.advance(Seconds{10});
   EXPECT_TRUE(is_quiet(one));
   EXPECT_NE(originates(one, spare), originates(other, beacon));
+}
+
+TEST(RestartedAggregate, AStandbyWaitsForTheTablesAndNoSpecificShows) {
+  ScriptedRouter host{border_config(unless_learned(block, beacon) + "hide_specifics = true\n")};
+  host.router.begin_recovery(host.now);
+  const ConnectionId customer = host.establish(0);
+  const ConnectionId provider = host.establish(1);
+  host.announce(customer, prefix_of(part), from_the_customer());
+  host.advance(Seconds{1});
+  EXPECT_FALSE(host.router.selection().find(prefix_of(block)));
+
+  host.advance(Seconds{100});
+  HeardRoutes heard{terms};
+  host.take_sent(provider, [&](const Message& message) {
+    if (message.type == MessageType::update) heard.read_update(message.body);
+    EXPECT_FALSE(heard.routes().contains(prefix_of(part)));
+  });
+  EXPECT_TRUE(heard.routes().contains(prefix_of(block)));
+}
+
+TEST(LostAggregate, AStuckReaderKeepsNoAggregateAlive) {
+  ScriptedRouter host{border_config(while_learned(block, beacon) + "hide_specifics = true\n")};
+  const ConnectionId customer = host.establish(0);
+  const ConnectionId provider = host.establish(1);
+  host.announce(customer, prefix_of(beacon), from_the_customer());
+  host.router.live_routes().announce(prefix_of(part), {}, never);
+  host.run();
+  host.advance(Seconds{1});
+  host.make_room(provider, 0);
+  host.announce(customer, prefix_of(spare), from_the_customer());
+  host.hang_up(customer);
+  const auto has_aggregate = [&] {
+    return host.router.selection().find(prefix_of(block)).has_value();
+  };
+  host.advance(Seconds{1});
+  EXPECT_TRUE(has_aggregate());
+  host.advance(Seconds{2});
+  EXPECT_FALSE(has_aggregate());
 }
 
 TEST_F(Conditions, AFeedsRouteIsNoWitness) {
@@ -242,23 +295,12 @@ class Hiding {
   }
 
  private:
-  static inline const CatalogBook::Terms terms{.dialect = {.four_byte_as = true}};
-
   [[nodiscard]] Config config() const {
-    const auto* neighbors =
-        "[[neighbor]]\naddress = '10.0.0.2'\nasn = 200\nrelationship = 'customer'\npassive = true\n"
-        "[[neighbor]]\naddress = '10.0.0.3'\nasn = 300\nrelationship = 'provider'\npassive = "
-        "true\n";
-    const std::string own = hides_ ? while_learned(block, beacon) + "hide_specifics = true\n" : "";
-    return parse_config(
-               "[router]\nasn = 100\nid = '10.0.0.1'\nhold_time = 3600\n" + own + neighbors,
-               "story.toml")
-        .value();
+    return border_config(hides_ ? while_learned(block, beacon) + "hide_specifics = true\n" : "");
   }
   void toggle(const Prefix& prefix) {
     if (offered_.insert(prefix).second) {
-      host_.announce(customer_, prefix,
-                     {.path = {Asn{200}}, .next_hop = Address::parse("10.0.0.2").value()});
+      host_.announce(customer_, prefix, from_the_customer());
       return;
     }
     offered_.erase(prefix);
