@@ -42,3 +42,17 @@ A standby at LOCAL_PREF 400 would displace the real route at the colleague that 
 
 `"while-provider"` could have been a change of each neighbor's entitlement, but that walks the table in the middle of a failover. It is a bit of the one generated offer instead.
 A colleague's generated default shares the lowest tier with ours and loses there, so no import rule can make two routers forward to each other.
+
+## Cost
+
+The routing thread's CPU time in ms, with 900,000 prefixes from a sibling and two providers. The host was busy, so runs differ by up to 50 ms.
+
+| tables, each with `hide_specifics` | first table | 1,000 changes inside an aggregate | a reload adds the tables | the sibling is lost | memory |
+| --- | --- | --- | --- | --- | --- |
+| none, at 3a5d69de | 74, 119 | 150, 182 | | 26, 27 | 16 MiB |
+| none | 77 to 129 | 139 to 170 | | 24 to 30 | 15 MiB |
+| one /16 outside the table | 110, 157 | 181, 225 | 39, 65 | 46, 49 | 16 MiB |
+| one /3 over the whole table | 122, 158 | 99, 127 | 205, 247 | 69, 75 | 17 MiB |
+| 1,000 of /14 that cover it | 465, 530 | 148, 177 | 296, 301 | 116, 118 | 20 MiB |
+
+In the row of the /16, each of the 1,000 changes also announced or withdrew the aggregate.

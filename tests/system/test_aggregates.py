@@ -22,7 +22,8 @@ STANDBY, DEFAULT = "192.0.2.0/24", "0.0.0.0/0"
 
 
 def example(containing: str) -> str:
-    blocks = re.findall(r"```toml\n(.*?)```", (REPOSITORY / "docs/origination.md").read_text(), re.S)
+    page = (REPOSITORY / "docs/origination.md").read_text()
+    blocks = re.findall(r"```toml\n(.*?)```", page, re.S)
     return str(next(block for block in blocks if containing in block))
 
 

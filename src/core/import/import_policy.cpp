@@ -194,6 +194,11 @@ Reach business_reach(const ImportProfile& profile, const Attributes& route, bool
   return is_default ? Reach::default_route_takers : Reach::internal;
 }
 
+bool is_generated_default(const ImportProfile& profile, const Attributes& route, bool is_default) {
+  return is_default && profile.relationship == internal && route.path.empty() &&
+         has_tag(route, generated_tag(profile.own_asn));
+}
+
 bool asks_to_linger(const ImportProfile& profile, const Attributes& received) {
   return (received.local_pref == lingering_local_pref ||
           received.local_pref == rerouting_local_pref) &&
@@ -378,9 +383,7 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   }
   assessment.reach =
       reach_of(profile, usual, *effective, has_well_known, assessment.is_blackhole_request);
-  assessment.is_generated = is_default && profile.relationship == internal &&
-                            received.path.empty() &&
-                            has_tag(received, generated_tag(profile.own_asn));
+  assessment.is_generated = is_generated_default(profile, received, is_default);
   assessment.is_from_feed = profile.relationship == feed;
   assessment.is_served = profile.server != nullptr || profile.relationship == feed;
   if (assessment.rejection == Rejection::none && (profile.draining || has_well_known) &&

@@ -48,6 +48,18 @@ std::optional<std::uint32_t> request_to_linger(Assessment assessment, const Attr
   return rerouting_local_pref;
 }
 
+// A default route that stands in for a learned one, here or at a colleague.
+bool is_generated(Assessment assessment) {
+  return assessment.is_generated ||
+         (assessment.source == local_slot && assessment.reach == Reach::default_route_takers);
+}
+
+std::uint32_t usual_local_pref(Assessment assessment) {
+  if (assessment.source != local_slot) return assessment.preference;
+  const bool yields = is_generated(assessment) || assessment.preference == own_default_preference;
+  return yields ? 0 : own_route_preference;
+}
+
 // No rule may turn a request into a usual route, or lead it out of our AS. RFC 7999 §3.2 has
 // NO_EXPORT for internal neighbors of any make; the other binds a Kestrel as well.
 void mark_request(Attributes& route, Offer offer, bool is_for_internal) {
@@ -260,13 +272,7 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
     attributes_.cluster_list.insert(attributes_.cluster_list.begin(), profile.cluster_id);
   }
   const auto lingers = request_to_linger(assessment, attributes_, is_reflected_, profile);
-  attributes_.local_pref =
-      is_own && assessment.source == local_slot ? own_route_preference : assessment.preference;
-  const bool is_made_up =
-      assessment.source == local_slot && assessment.reach == Reach::default_route_takers;
-  if (is_made_up ||
-      (assessment.source == local_slot && assessment.preference == own_default_preference))
-    attributes_.local_pref = 0;
+  attributes_.local_pref = usual_local_pref(assessment);
   if (lingers) attributes_.add(Community::graceful_shutdown);
   const bool asks_to_discard = is_request(offer, attributes_);
   if (asks_to_discard) {
@@ -296,8 +302,8 @@ Verdict ExportedRoute::rewrite_for_internal(Offer offer, const Source& source,
   if (source.state == SourceState::doubted) attributes_.local_pref = 0;
   remove_tags(attributes_, profile.own_asn);
   if (lingers) attributes_.add(linger_tag(profile.own_asn));
-  if (is_tagged && !is_made_up) attributes_.add(customer_tag(profile.own_asn));
-  if (is_made_up || assessment.is_generated) attributes_.add(generated_tag(profile.own_asn));
+  if (is_tagged && !is_generated(assessment)) attributes_.add(customer_tag(profile.own_asn));
+  if (is_generated(assessment)) attributes_.add(generated_tag(profile.own_asn));
   if (asks_to_discard) attributes_.add(discard_tag(profile.own_asn));
   return verdict;
 }
