@@ -139,7 +139,7 @@ def test_an_inner_router_forwards_by_a_default_while_the_border_has_a_provider(
     wait_equal(lambda: gateway_to(inner.host, "9.9.9.9"), border.address)
     wait_holds(bird, STANDBY, DEFAULT)
     assert bird.attributes()[DEFAULT]["local_pref"] == "0"
-    assert DEFAULT not in kernel_prefixes(border.host) and not provider.routes()
+    assert kernel_prefixes(border.host) == {STANDBY} and not provider.routes()
     provider.disconnect()
     wait_equal(lambda: gateway_to(inner.host, "9.9.9.9"), None)
     wait_holds(bird)

@@ -389,7 +389,7 @@ PathId KernelTable::dead_end_of(Route route) {
 
 bool KernelTable::is_originated(const Choice& choice) {
   const std::optional<Route> best = choice.installed();
-  return best && best->is_own() && !best->is_made_up();
+  return best && best->is_own();
 }
 
 void KernelTable::assess(const Choice& choice) {

@@ -175,8 +175,12 @@ bool ConditionalRoutes::may_hide(const Prefix& aggregate, Slot slot, bool is_hid
   const UniformChoice choice = Selection{rib.table()}.find(aggregate).value();
   const PrefixId id = first_of(choice.group());
   ExportedRoute scratch;
-  if (!rib.exporter().preview(slot, id, choice.installed().transform(&Route::id), scratch))
-    return false;
+  if (!rib.exporter().preview(slot, id, choice.installed().transform(&Route::id), scratch)) {
+    // If a wider aggregate hides this one, its specifics need not show when that goes.
+    return std::ranges::any_of(hidden_[slot], [&](const Prefix& wider) {
+      return wider != aggregate && wider.contains(aggregate);
+    });
+  }
   const PathSender* sender = rib.path_senders().find(slot);
   if (is_hidden || (sender != nullptr ? sender->held().has_any(id) : choice.is_advertised_to(slot)))
     return true;

@@ -85,6 +85,25 @@ TEST_F(Conditions, AnAggregateStandsForItsPartsOnlyAtNeighborsThatGetIt) {
   EXPECT_FALSE(net.route(carrier, block));
 }
 
+TEST_F(Conditions, AnInnerAggregateTakesOverWithoutShowingItsParts) {
+  const unsigned border =
+      net.add(100, while_learned(block, beacon) + "hide_specifics = true\n" +
+                       while_learned(half, "11.0.0.0/17 le 32") + "hide_specifics = true\n");
+  const unsigned shop = net.add(200);
+  const unsigned carrier = net.add(300);
+  net.sell_transit(border, shop);
+  net.sell_transit(carrier, border);
+  net.start();
+  offer(shop, beacon);
+  offer(shop, part);
+  EXPECT_FALSE(net.route(carrier, half));
+
+  const std::uint64_t before = net[carrier].change_count();
+  offer(shop, beacon, false);
+  EXPECT_TRUE(net.route(carrier, half));
+  EXPECT_EQ(net[carrier].change_count() - before, 3);  // the beacon and the two aggregates
+}
+
 TEST_F(Conditions, AggregatesDoNotKeepEachOtherAlive) {
   const unsigned wide = net.add(100, while_learned(block, "11.0.0.0/16 le 32"));
   const unsigned twin = net.add(100, while_learned(block, "11.0.0.0/16 le 32"));

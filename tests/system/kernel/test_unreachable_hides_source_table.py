@@ -43,7 +43,10 @@ def play(network: Network, dead_end: str, selector: str) -> None:
     else:
         border.kestrel.settings["originate"] = [OWN]
     border.start()
-    wait_for(lambda: kernel_prefixes(border.host), "Kestrel's route")
+    if dead_end == "default":
+        border.customer.wait_route("0.0.0.0/0")
+    else:
+        wait_for(lambda: kernel_prefixes(border.host), "Kestrel's route")
     border.kestrel.wait_settled()
     print(border.host.run("ip", "route"))
     assert arrives(border.host, gateway, target)
