@@ -30,7 +30,8 @@ void Origins::churn(RouterIndex router) {
 }
 
 void Origins::aggregate(RouterIndex router) {
-  if (layout_.max_prefixes) return;  // which leaves no room for more
+  // Exact limits leave no room for more prefixes.
+  if (layout_.max_prefixes || (layout_.prefixes_of_the_stub != 0 && router == layout_.stub)) return;
   auto& aggregates = net_.node(router).edit().aggregates;
   std::erase_if(aggregates, [&](const auto&) { return dice_.one_in(2); });
   for (unsigned count = dice_.below(3); count > 0; --count) {
