@@ -63,6 +63,7 @@ void Monitor::neighbor_up(const Neighbor& neighbor) {
     socket.ended_without_excuse = false;
   }
   sessions_[index] = {&socket, &neighbor, &blueprint_.neighbors.at(index)};
+  sessions_[index].hides = std::bind_front(&Monitor::hides, this, std::cref(sessions_[index]));
   --fruitless_opens_[index];
   if (!socket.out.transcript.is_true_about_reflecting && !may_have_guessed(socket))
     fail(fmt::format("does not tell r{} truly whether it reflects", index));
@@ -314,7 +315,7 @@ Side Monitor::side_of(const LiveSession& session) const {
   Side side{blueprint_, *session.plan, session.neighbor->is_draining(),
             session.socket->cable->traits.is_antique, removes_meds_};
   if (std::ranges::any_of(router_.config().originations, &Origination::hides_specifics))
-    side.hides = [this, &session](const Prefix& prefix) { return hides(session, prefix); };
+    side.hides = &session.hides;
   return side;
 }
 

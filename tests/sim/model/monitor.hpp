@@ -96,6 +96,7 @@ class Monitor : private NeighborObserver, private TableObserver {
     Instant suspect_deadline = never;  // promise 2's for its routes, while its link is suspect
     Instant quarantined_since = never;
     std::uint64_t export_rules = 0;  // their fingerprint
+    std::function<bool(const Prefix&)> hides{};
   };
   struct Stay {
     const NeighborPlan* from = nullptr;

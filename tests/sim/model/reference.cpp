@@ -127,11 +127,16 @@ void keep_equals(const Blueprint& router, std::vector<Route>& routes, bool remov
   });
 }
 
+bool is_hidden(Side side, const Prefix& prefix, const Route& route) {
+  return side.hides != nullptr && !route.attributes.has(Community::blackhole) &&
+         (*side.hides)(prefix);
+}
+
 bool may_go(Side side, const Prefix& prefix, const Route& route) {
   const NeighborPlan& to = side.neighbor;
   const Attributes& attributes = route.attributes;
   if (route.from == &to || !to.families[prefix.family()]) return false;
-  if (attributes.has(Community::no_advertise)) return false;
+  if (attributes.has(Community::no_advertise) || is_hidden(side, prefix, route)) return false;
   if (to.relationship == internal) {
     return !is_internal(route) || route.from->reflector_client || to.reflector_client;
   }
@@ -290,8 +295,6 @@ std::vector<Address> ecmp_set_of(const Blueprint& router, std::vector<Route> rou
 }
 
 std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route& route) {
-  if (side.hides && !route.attributes.has(Community::blackhole) && side.hides(prefix))
-    return std::nullopt;
   if (route.is_served()) {
     const std::optional<Attributes> sent = served(side, prefix, route);
     return sent && fits_in_an_update(side, prefix, *sent) ? sent : std::nullopt;

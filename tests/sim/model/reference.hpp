@@ -34,7 +34,7 @@ struct Side {
   bool is_draining = false;
   bool is_antique = false;  // with two-byte ASes, and messages of 4,096 bytes
   bool removes_meds = false;
-  std::function<bool(const Prefix&)> hides{};  // inside an aggregate. May be null
+  const std::function<bool(const Prefix&)>* hides = nullptr;  // inside an aggregate
 };
 
 // It may not fit in every UPDATE.
