@@ -112,8 +112,10 @@ class Load:
         return bool(self.options.bird or self.options.frr
                     or json.loads(self.control("--json", "show", "summary"))["settled"])
 
-    def _cpu(self) -> tuple[float, float]:
-        return cpu_seconds(self.router.pid), cpu_seconds(self.neighbors.pid)
+    def _cpu(self) -> tuple[float, float, float]:
+        """Of the router, of the neighbors, and of the router's main thread."""
+        main = int(Path(f"/proc/{self.router.pid}/schedstat").read_text().split()[0]) / 1e9
+        return cpu_seconds(self.router.pid), cpu_seconds(self.neighbors.pid), main
 
     def _probe(self, is_on: bool) -> None:
         self.tell("probe", int(1e6 / self.options.probes) if is_on and self.options.probes else 0)
@@ -132,13 +134,14 @@ class Load:
         median, p99, worst = self.tell("delays")
         more = {"dead_routes_until": self.tell("cleaned")[0]} if name == "drop" else {}
         report(name, seconds=status.last_update, action=acted, cpu=after[0] - before[0],
+               main_thread_cpu=after[2] - before[2],
                neighbors_cpu=after[1] - before[1], mib=mebibytes(self.router.pid, "VmHWM"),
                sent_gb=status.bytes / 1e9, million_updates=status.updates / 1e6,
                silence=status.silence, median_probe=median, p99_probe=p99, slowest_probe=worst,
                **more)
 
-    def _wait_until_right(self, acted: float) -> tuple[Status, tuple[float, float]]:
-        """Also gives both CPU times as they were just after the last UPDATE."""
+    def _wait_until_right(self, acted: float) -> tuple[Status, tuple[float, ...]]:
+        """Also gives the CPU times as they were just after the last UPDATE."""
         last_update, times, is_probing = -1.0, self._cpu(), True
         while True:
             time.sleep(0.05)

@@ -54,6 +54,8 @@ void CatalogWriter::write_blame(SlotMask among) {
 
 // A hold timer restarts only on a whole message, so on a slow link small ones are safer.
 void CatalogWriter::append(SlotMask recipients) {
+  for (const unsigned position : SetBits{recipients & round_.addressed() & ~recipients_.clients()})
+    round_.move_for(position);
   for (const unsigned position : SetBits{recipients}) {
     Buffer& out = *recipients_[position].out;
     OpenMessage& message = messages_[position];

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "core/output/blames.hpp"
-#include "core/output/recipients.hpp"
+#include "core/output/shared_round.hpp"
 
 namespace kestrel {
 
@@ -19,7 +19,8 @@ struct NamedSet {
 // Puts the records of docs/catalogs.md into messages, for one bank.
 class CatalogWriter {
  public:
-  explicit CatalogWriter(const Recipients& recipients) : recipients_{recipients} {}
+  CatalogWriter(const Recipients& recipients, SharedRound& round)
+      : recipients_{recipients}, round_{round} {}
 
   // One without a set.
   void write(const Record& record, SlotMask recipients);
@@ -36,7 +37,7 @@ class CatalogWriter {
   // call.
   SlotMask finish() { return std::exchange(open_, 0); }
   [[nodiscard]] std::size_t queued(unsigned position) const {
-    return recipients_[position].out->size();
+    return recipients_[position].out->size() + round_.size_for(position);
   }
 
  private:
@@ -50,6 +51,7 @@ class CatalogWriter {
   void append(SlotMask recipients);
 
   const Recipients& recipients_;
+  SharedRound& round_;
   std::array<OpenMessage, bank_size> messages_;
   SlotMask open_ = 0;
   Buffer record_;

@@ -1,7 +1,5 @@
 #include "core/output/client_writer.hpp"
 
-#include "core/output/rounds.hpp"
-
 namespace kestrel {
 namespace {
 
@@ -30,26 +28,20 @@ void ClientWriter::announce(const ClientRoutes::Share& share, SlotMask clients, 
 
 void ClientWriter::end_route(Stream& stream) {
   if (stream.nlri.empty()) return;
-  written_ -= stream.messages.size();
+  written_ -= stream.messages.bytes.size();
   stream.counters.updates +=
       forms_.bytes_of(stream.form)
-          .write(stream.nlri.bytes(), forms_[stream.form].room, stream.messages);
-  written_ += stream.messages.size();
+          .write(stream.nlri.bytes(), forms_[stream.form].room, stream.messages.bytes);
+  written_ += stream.messages.bytes.size();
   stream.nlri.clear();
 }
 
 void ClientWriter::hand_over(Stream& stream) {
-  if (stream.messages.empty()) return;
-  const std::size_t size = stream.messages.size();
+  if (stream.messages.bytes.empty()) return;
   const auto [updates, prefixes] = std::exchange(stream.counters, {});
-  round_.append(stream.messages.bytes());
+  round_.add(stream.messages, stream.clients);
   stream.messages.clear();
-  if (pieces_.empty() || pieces_.back().clients != stream.clients)
-    pieces_.push_back({stream.clients});
-  pieces_.back().size += size;
-  addressed_ |= stream.clients;
   for (const unsigned position : SetBits{stream.clients}) {
-    sizes_[position] += size;
     bank_[position].counters->updates += updates;
     bank_[position].counters->prefixes += prefixes;
   }
@@ -64,38 +56,6 @@ void ClientWriter::finish() {
   for (const unsigned position : SetBits{open_}) end_route(streams_[position]);
   hand_over();
   open_ = 0;
-}
-
-void ClientWriter::copy_for(unsigned position, Buffer& out) const {
-  // Pieces that follow each other are copied together.
-  std::size_t start = 0;
-  std::size_t end = 0;
-  for (const Piece piece : pieces_) {
-    if ((piece.clients & bit(position)) == 0) {
-      out.append(round_.bytes().subspan(start, end - start));
-      start = end + piece.size;
-    }
-    end += piece.size;
-  }
-  out.append(round_.bytes().subspan(start));
-}
-
-void ClientWriter::move_for(unsigned position, Buffer& out) {
-  copy_for(position, out);
-  for (Piece& piece : pieces_) piece.clients &= ~bit(position);
-  addressed_ &= ~bit(position);
-  sizes_[position] = 0;
-}
-
-void ClientWriter::end_round() {
-  if (pieces_.empty()) return;
-  round_ = {};
-  pieces_.clear();
-  sizes_ = {};
-  addressed_ = 0;
-  if (keeps_buffers(table_)) return;
-  pieces_.shrink_to_fit();
-  streams_ = {};
 }
 
 }  // namespace kestrel

@@ -76,6 +76,8 @@ class RouteWriter {
   // About how many bytes have been made.
   [[nodiscard]] std::size_t written() const { return updates_.written() + bytes_by_name_; }
 
+  SharedRound& round() { return round_; }
+  [[nodiscard]] const SharedRound& round() const { return round_; }
   CatalogWriter& records() { return records_; }
   [[nodiscard]] const CatalogWriter& records() const { return records_; }
   CatalogNames& names() { return names_; }
@@ -121,10 +123,11 @@ class RouteWriter {
   const Table& table_;
   const Recipients& recipients_;
   Holdings& holdings_;
-  CatalogWriter records_{recipients_};
+  SharedRound round_{recipients_};
+  CatalogWriter records_{recipients_, round_};
   CatalogNames names_{table_, records_};
   SentPaths paths_{table_, recipients_, records_};
-  UpdateWriter updates_{table_, recipients_};
+  UpdateWriter updates_{table_, recipients_, names_, round_};
   ExportJudge judge_{table_};
   std::array<Parcel, 8> parcels_;
   std::size_t opened_ = 0;  // since finish()

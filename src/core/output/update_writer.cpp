@@ -7,6 +7,7 @@ namespace {
 
 // Recipients count as full only by what they have been handed.
 constexpr std::size_t bytes_in_a_block = 8000;
+constexpr unsigned least_sharers = 8;
 
 }  // namespace
 
@@ -61,7 +62,7 @@ void UpdateWriter::note_messages(Block& block, std::size_t start, const Exported
        (route.has_our_next_hop() || !tags_.empty()) && at < block.bytes.size();
        at += load_big_u16(block.bytes.data() + at + marker_size)) {
     if (route.has_our_next_hop())
-      block.next_hops.push_back(static_cast<std::uint32_t>(at + route.message().next_hop_offset()));
+      block.next_hops[block.family].push_back(static_cast<std::uint32_t>(at + route.message().next_hop_offset()));
     if (!tags_.empty()) find_tags(block, at);
   }
   if (block.bytes.size() >= bytes_in_a_block) hand_over(block);
@@ -109,29 +110,34 @@ UpdateWriter::Block& UpdateWriter::block_for(SlotMask recipients, Family family,
   return block;
 }
 
+// Those whose copies are left to the threads that write. A few routes are not worth that among
+// records, and a client's withdrawals go ahead of its share of the round.
+SlotMask UpdateWriter::sharers(SlotMask recipients, std::size_t bytes) const {
+  recipients &= ~recipients_.clients();
+  const SlotMask worthwhile = recipients & ~(bytes < bytes_in_a_block ? names_.takers() : 0);
+  return (count_bits(worthwhile) >= least_sharers ? worthwhile : 0) |
+         (recipients & round_.addressed());
+}
+
 void UpdateWriter::hand_over(Block& block) {
   if (block.bytes.empty()) return;
-  Bytes messages = block.bytes.bytes();
   if (block.withdraws) {
     withdrawals_.clear();
-    block.counters.updates = encode_withdrawals({block.family, messages}, withdrawals_);
-    messages = withdrawals_.bytes();
+    block.counters.updates =
+        encode_withdrawals({block.family, block.bytes.bytes()}, withdrawals_.bytes);
   }
+  const SharedMessages& messages = block.withdraws ? withdrawals_ : block;
+  const SlotMask sharing = sharers(block.recipients, messages.bytes.size());
+  if (sharing != 0) round_.add(messages, sharing);
   effort::spend(count_bits(block.recipients));
   for (const unsigned position : SetBits{block.recipients}) {
     const Recipient& recipient = recipients_[position];
-    std::uint8_t* const copy = recipient.out->extend(messages.size());
-    put(messages, copy);
-    if (const std::optional<NextHop>& ours = recipient.profile.next_hop[block.family]) {
-      for (const std::uint32_t at : block.next_hops) ours->write_to(copy + at);
-    }
-    for (const auto [at, column] : block.tags) column->values[position].write_to(copy + at);
+    if ((sharing & bit(position)) == 0)
+      messages.copy(0, messages.bytes.size(), recipients_, position, *recipient.out);
     recipient.counters->updates += block.counters.updates;
     recipient.counters->prefixes += block.counters.prefixes;
   }
-  block.bytes.clear();
-  block.next_hops.clear();
-  block.tags.clear();
+  block.clear();
   block.counters = {};
 }
 

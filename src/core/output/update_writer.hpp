@@ -1,18 +1,18 @@
 #pragma once
 
+#include "core/output/catalog_names.hpp"
 #include "core/output/export_judge.hpp"
-#include "core/output/recipients.hpp"
+#include "core/output/shared_round.hpp"
 
 namespace kestrel {
-
-struct TagColumn;
 
 // Spells routes out in UPDATEs, for one bank. Consecutive prefixes with the same attributes share a
 // message, and recipients of one lot (shared_rules.hpp) share its bytes.
 class UpdateWriter {
  public:
-  UpdateWriter(const Table& table, const Recipients& recipients)
-      : table_{table}, recipients_{recipients} {}
+  UpdateWriter(const Table& table, const Recipients& recipients, const CatalogNames& names,
+               SharedRound& round)
+      : table_{table}, recipients_{recipients}, names_{names}, round_{round} {}
 
   // The routes that follow were made for the recipient at `position`, and may have these of its
   // tags.
@@ -36,18 +36,11 @@ class UpdateWriter {
   [[nodiscard]] std::size_t written() const { return written_; }
 
  private:
-  struct TagPlace {
-    std::size_t at = 0;
-    const TagColumn* column = nullptr;
-  };
   // Consecutive messages for the same recipients, or the prefixes that they are to lose.
-  struct Block {
+  struct Block : SharedMessages {
     SlotMask recipients = 0;
     Family family = Family::ipv4;
     bool withdraws = false;
-    Buffer bytes;
-    std::vector<std::uint32_t> next_hops;  // where ours are
-    std::vector<TagPlace> tags;
     OutputCounters counters;
   };
 
@@ -62,10 +55,13 @@ class UpdateWriter {
   Block& block_for(SlotMask recipients, Family family, bool withdraws);
   void note_messages(Block& block, std::size_t start, const ExportedRoute& route);
   void find_tags(Block& block, std::size_t message);
+  [[nodiscard]] SlotMask sharers(SlotMask recipients, std::size_t bytes) const;
   void hand_over(Block& block);
 
   const Table& table_;
   const Recipients& recipients_;
+  const CatalogNames& names_;
+  SharedRound& round_;
   const ExportedRoute* route_ = nullptr;
   SlotMask route_recipients_ = 0;
   Label label_;
@@ -77,7 +73,7 @@ class UpdateWriter {
   std::size_t prefix_count_ = 0;
   std::array<Block, 8> blocks_;
   std::size_t opened_ = 0;  // since finish()
-  Buffer withdrawals_;
+  SharedMessages withdrawals_;
   std::size_t written_ = 0;
 };
 

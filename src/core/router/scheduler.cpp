@@ -15,7 +15,7 @@ constexpr effort::Steps least_steps_of_a_repair = 600'000;
 constexpr effort::Steps steps_for_a_byte_read = 4;
 constexpr effort::Steps steps_for_a_write = 1000;
 constexpr effort::Steps steps_for_a_shared_write = 250;  // on any of several threads
-constexpr unsigned clients_in_a_job = 8;
+constexpr unsigned recipients_in_a_job = 8;
 
 }  // namespace
 
@@ -53,30 +53,32 @@ void Scheduler::send_round(Instant now, bool only_lone_changes) {
              if (!keeps_buffers(parts_.rib.table())) connection.release_buffer();
            },
        .start_flushing = [&](Bank bank,
-                             const ClientWriter& round) { send_to_clients(bank, round, now); },
+                             const SharedRound& round) { send_shared(bank, round, now); },
        .finish_flushing = [this] { parts_.host.finish_jobs(); }},
       only_lone_changes);
 }
 
 // The host may write these while the next bank is filled.
-void Scheduler::send_to_clients(Bank bank, const ClientWriter& round, Instant now) {
-  for (const unsigned position : SetBits{round.addressed()})
-    effort::spend(steps_for_a_shared_write + round.size_for(position) / 64);
-  const bool keeps = keeps_buffers(parts_.rib.table());
-  for (unsigned first = 0; first < bank_size; first += clients_in_a_job) {
-    const SlotMask some = round.addressed() & bit_run(first, clients_in_a_job);
-    if (some == 0) continue;
-    parts_.host.start_job([this, bank, some, &round, now, keeps](Buffer& scratch) {
+void Scheduler::send_shared(Bank bank, const SharedRound& round, Instant now) {
+  const auto start_job = [&](SlotMask some) {
+    parts_.host.start_job([this, bank, some, &round, now](Buffer& scratch) {
       for (const unsigned position : SetBits{some}) {
         Connection& connection = *roster_.at(slot_at(bank, position))->session().established();
         scratch.clear();
         scratch.append(connection.output().bytes());
         round.copy_for(position, scratch);
         connection.flush(scratch.bytes(), now);
-        if (!keeps) connection.release_buffer();
+        connection.release_buffer();
       }
     });
+  };
+  SlotMask some = 0;
+  for (const unsigned position : SetBits{round.addressed()}) {
+    effort::spend(steps_for_a_shared_write + round.size_for(position) / 64);
+    some |= bit(position);
+    if (count_bits(some) == recipients_in_a_job) start_job(std::exchange(some, 0));
   }
+  if (some != 0) start_job(some);
 }
 
 }  // namespace kestrel

@@ -17,7 +17,7 @@ class Scheduler {
 
  private:
   void send_round(Instant now, bool only_lone_changes = false);
-  void send_to_clients(Bank bank, const ClientWriter& round, Instant now);
+  void send_shared(Bank bank, const SharedRound& round, Instant now);
 
   RouterParts& parts_;
   const Roster& roster_;

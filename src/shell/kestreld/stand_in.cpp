@@ -159,7 +159,7 @@ bool StandIn::send_sign_of_life(State& line) {
 
 Duration StandIn::longest_cover(const State& line) const {
   const ThreadState state = main_.state();
-  if (state == ThreadState::asleep) return {};
+  if (state == ThreadState::asleep && !waits_for_writers_) return {};
   return state == ThreadState::stuck ? stuck_time_covered : hold_times_covered * line.hold_time;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <list>
 #include <mutex>
@@ -78,6 +79,9 @@ class StandIn {
   StandIn& operator=(StandIn&&) = delete;
   ~StandIn();
 
+  // While the main thread sleeps only until its writers are done, it is they who are starved.
+  void note_wait_for_writers(bool is_waiting) { waits_for_writers_ = is_waiting; }
+
  private:
   void run();
   Instant look_after(State& line, Duration work, Instant now) const;
@@ -87,6 +91,7 @@ class StandIn {
   static bool send_sign_of_life(State& line);
 
   MainThread main_;
+  std::atomic<bool> waits_for_writers_ = false;
   std::mutex listing_;
   std::condition_variable changed_;
   std::list<State> lines_;

@@ -120,7 +120,10 @@ void TcpHost::start_job(WriteJob job) {
 }
 
 void TcpHost::finish_jobs() {
-  if (writers_) writers_->finish();
+  if (!writers_) return;
+  stand_in_.note_wait_for_writers(true);
+  writers_->finish();
+  stand_in_.note_wait_for_writers(false);
 }
 
 void TcpHost::cover_keepalives(ConnectionId connection, Duration hold_time) {

@@ -113,7 +113,7 @@ TEST_F(LongJob, RoutesOverASuspectLinkAreNoWorkForOutputUntilItReturns) {
   Rib& rib = stage.router.rib();
   const Slot slot = stage.router.neighbors()[bystander]->slot();
   rib.set_state(slot, SourceState::suspect);
-  rib.exporter().fill({.flush = [](Slot) {}});
+  rib.exporter().fill({.flush = [](Slot) {}, .finish_flushing = [] {}});
   EXPECT_FALSE(rib.exporter().can_fill());
 
   rib.set_state(slot, SourceState::usable);

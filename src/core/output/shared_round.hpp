@@ -1,0 +1,58 @@
+#pragma once
+
+#include "core/output/recipients.hpp"
+
+namespace kestrel {
+
+struct TagColumn;
+
+// Whole messages for several recipients, and the places where each gets a value of its own.
+struct SharedMessages {
+  struct TagPlace {
+    std::size_t at = 0;
+    const TagColumn* column = nullptr;
+  };
+
+  void append(const SharedMessages& more);
+  // Appends those from `start` to `end`, as the recipient at `position` is to get them.
+  void copy(std::size_t start, std::size_t end, const Recipients& bank, unsigned position,
+            Buffer& out) const;
+  void clear();
+
+  Buffer bytes;
+  PerFamily<std::vector<std::uint32_t>> next_hops;  // where ours are
+  std::vector<TagPlace> tags;
+};
+
+// What one round has for many of a bank's recipients. Each message is stored once, with those that
+// it is for, and whichever thread writes to a recipient's socket makes that recipient's copy.
+//
+// These bytes follow a recipient's own. So call move_for() before adding to those.
+class SharedRound {
+ public:
+  explicit SharedRound(const Recipients& bank) : bank_{bank} {}
+
+  void add(const SharedMessages& messages, SlotMask recipients);
+  // Those who have any bytes in it, and how many.
+  [[nodiscard]] SlotMask addressed() const { return addressed_; }
+  [[nodiscard]] std::size_t size_for(unsigned position) const { return sizes_[position]; }
+  // Appends them. Any number of threads may do so at once.
+  void copy_for(unsigned position, Buffer& out) const;
+  // They leave the round for the recipient's own buffer.
+  void move_for(unsigned position);
+  void end(bool keeps_buffers);
+
+ private:
+  struct Piece {
+    SlotMask recipients = 0;
+    std::size_t size = 0;
+  };
+
+  const Recipients& bank_;
+  SharedMessages messages_;
+  std::vector<Piece> pieces_;
+  std::array<std::size_t, bank_size> sizes_{};
+  SlotMask addressed_ = 0;
+};
+
+}  // namespace kestrel
