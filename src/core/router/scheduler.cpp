@@ -16,6 +16,11 @@ constexpr effort::Steps steps_for_a_byte_read = 4;
 constexpr effort::Steps steps_for_a_write = 1000;
 constexpr effort::Steps steps_for_a_shared_write = 250;  // on any of several threads
 constexpr unsigned recipients_in_a_job = 8;
+// While tables pour in, most new routes would only have to be replaced. So where a round is many
+// times larger than a turn's input, only every few turns have any (journal/writer-threads.md).
+constexpr std::size_t least_bytes_of_a_table = 32 << 10;
+constexpr std::size_t bytes_sent_for_a_byte_read = 32;
+constexpr std::size_t most_turns_without_new_routes = 7;
 
 }  // namespace
 
@@ -28,22 +33,41 @@ Instant Scheduler::finish_turn(Instant now, Instant timers_due) {
     send_round(now, true);
     return now;
   }
-  const effort::Meter meter;
-  send_round(now);
-  for (effort::Steps rounds = 1; exporter.can_fill(); ++rounds) {
-    const effort::Steps least =
-        exporter.has_urgent_news() ? least_steps_of_a_repair : least_steps_of_output;
-    // The turn ends with the round that is nearest to its share.
-    if (meter.steps() + meter.steps() / rounds / 2 >= least + bytes_read * steps_for_a_byte_read)
-      return now;
-    send_round(now);
-  }
+  if (send_rounds(now, bytes_read)) return now;
   if (parts_.rib.has_undecided_rows()) return now;
   return std::max(now,
                   std::min({timers_due, table_due, exporter.next_run(), parts_.agenda.deadline()}));
 }
 
-void Scheduler::send_round(Instant now, bool only_lone_changes) {
+// Returns whether more may be left.
+bool Scheduler::send_rounds(Instant now, std::size_t bytes_read) {
+  Exporter& exporter = parts_.rib.exporter();
+  const std::size_t allowance =
+      bytes_read < least_bytes_of_a_table ? 0 : bytes_read * bytes_sent_for_a_byte_read;
+  overdraft_ =
+      std::min(overdraft_ - std::min(overdraft_, allowance), most_turns_without_new_routes * allowance);
+  const effort::Meter meter;
+  bool puts_off = false;
+  bool has_had_its_share = false;
+  for (effort::Steps rounds = 1; !has_had_its_share; ++rounds) {
+    puts_off = allowance != 0 && overdraft_ >= allowance;
+    exporter.put_off_new_routes(puts_off);
+    const std::size_t shared_bytes = send_round(now);
+    if (!puts_off) overdraft_ += shared_bytes;
+    if (!exporter.can_fill()) break;
+    const effort::Steps least =
+        exporter.has_urgent_news() ? least_steps_of_a_repair : least_steps_of_output;
+    // The turn ends with the round that is nearest to its share.
+    has_had_its_share =
+        meter.steps() + meter.steps() / rounds / 2 >= least + bytes_read * steps_for_a_byte_read;
+  }
+  exporter.put_off_new_routes(false);
+  return has_had_its_share || puts_off;
+}
+
+// Returns how many bytes the banks' shared rounds had, for all recipients together.
+std::size_t Scheduler::send_round(Instant now, bool only_lone_changes) {
+  std::size_t shared_bytes = 0;
   parts_.rib.exporter().fill(
       {.flush =
            [&](Slot slot) {
@@ -53,13 +77,14 @@ void Scheduler::send_round(Instant now, bool only_lone_changes) {
              if (!keeps_buffers(parts_.rib.table())) connection.release_buffer();
            },
        .start_flushing = [&](Bank bank,
-                             const SharedRound& round) { send_shared(bank, round, now); },
+                             const SharedRound& round) { shared_bytes += send_shared(bank, round, now); },
        .finish_flushing = [this] { parts_.host.finish_jobs(); }},
       only_lone_changes);
+  return shared_bytes;
 }
 
 // The host may write these while the next bank is filled.
-void Scheduler::send_shared(Bank bank, const SharedRound& round, Instant now) {
+std::size_t Scheduler::send_shared(Bank bank, const SharedRound& round, Instant now) {
   const auto start_job = [&](SlotMask some) {
     parts_.host.start_job([this, bank, some, &round, now](Buffer& scratch) {
       for (const unsigned position : SetBits{some}) {
@@ -73,12 +98,15 @@ void Scheduler::send_shared(Bank bank, const SharedRound& round, Instant now) {
     });
   };
   SlotMask some = 0;
+  std::size_t bytes = 0;
   for (const unsigned position : SetBits{round.addressed()}) {
     effort::spend(steps_for_a_shared_write + round.size_for(position) / 64);
+    bytes += round.size_for(position);
     some |= bit(position);
     if (count_bits(some) == recipients_in_a_job) start_job(std::exchange(some, 0));
   }
   if (some != 0) start_job(some);
+  return bytes;
 }
 
 }  // namespace kestrel

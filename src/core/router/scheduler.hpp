@@ -16,12 +16,14 @@ class Scheduler {
   Instant finish_turn(Instant now, Instant timers_due);
 
  private:
-  void send_round(Instant now, bool only_lone_changes = false);
-  void send_shared(Bank bank, const SharedRound& round, Instant now);
+  bool send_rounds(Instant now, std::size_t bytes_read);
+  std::size_t send_round(Instant now, bool only_lone_changes = false);
+  std::size_t send_shared(Bank bank, const SharedRound& round, Instant now);
 
   RouterParts& parts_;
   const Roster& roster_;
   std::size_t bytes_read_ = 0;  // since the last turn
+  std::size_t overdraft_ = 0;   // bytes of output that the input has yet to make up for
 };
 
 }  // namespace kestrel
