@@ -1,43 +1,16 @@
 #include "core/output/lane.hpp"
 
-#include <boost/sort/pdqsort/pdqsort.hpp>
-#include <deque>
-#include <numeric>
-
 namespace kestrel {
 namespace {
-
-using KeysInPieces = std::deque<std::uint64_t>;
 
 // A block takes twice that, as it grows by doubling and is sorted by way of a copy.
 constexpr std::size_t bytes_for_a_row = sizeof(std::uint64_t) + sizeof(RowId);
 constexpr std::size_t shortest_limit = 512;
-
-// By the bits from `lowest` on. It takes a third of the time of comparing.
-void radix_sort(std::vector<std::uint64_t>& keys, unsigned lowest) {
-  constexpr unsigned digit_bits = 10;
-  std::array<std::uint32_t, 1U << digit_bits> starts{};
-  std::vector<std::uint64_t> sorted(keys.size());
-  const std::uint64_t all = std::reduce(keys.begin(), keys.end(), 0ULL, std::bit_or{});
-  for (unsigned shift = lowest; std::cmp_less(shift, std::bit_width(all)); shift += digit_bits) {
-    const auto digit = [&](std::uint64_t key) { return (key >> shift) % starts.size(); };
-    starts = {};
-    for (const std::uint64_t key : keys) ++starts[digit(key)];
-    std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
-    for (const std::uint64_t key : keys) sorted[starts[digit(key)]++] = key;
-    keys.swap(sorted);
-  }
-}
-
-void sort_keys(std::vector<std::uint64_t>& keys, unsigned lowest) {
-  constexpr std::size_t few = 256;
-  keys.size() < few ? boost::sort::pdqsort_branchless(keys.begin(), keys.end())
-                    : radix_sort(keys, lowest);
-}
-
-void sort_keys(KeysInPieces& keys, unsigned /*lowest*/) {
-  boost::sort::pdqsort_branchless(keys.begin(), keys.end());
-}
+// A longer one is sorted over several rounds. More banks would all hold their keys meanwhile, and
+// their rounds take longer than a sort anyway.
+constexpr std::size_t most_rows_sorted_at_once = 64 << 10;
+constexpr std::size_t most_banks_that_sort_in_steps = 2;
+constexpr effort::Steps steps_of_sorting_in_a_round = 200'000;
 
 }  // namespace
 
@@ -106,21 +79,30 @@ void Lane::form_parties(SlotMask ready) {
     parties_.push_back({parties_[at].rows, parties_[at].position, left_behind});
   }
   if (const SlotMask starting = ready & marked_ & ~listed_; starting != 0) {
-    parties_.push_back({make_worklist(starting), 0, starting});
+    parties_.push_back({std::make_shared<List>(table_, gather(starting)), 0, starting});
     listed_ |= starting;
   }
 }
 
-std::shared_ptr<const Worklist> Lane::make_worklist(SlotMask recipients) {
-  auto rows = std::make_unique<Worklist>(gather(recipients));
-  rows->shrink_to_fit();
-  effort::spend(3 * rows->size());
-  rows->is_in_pieces() ? sort<KeysInPieces>(*rows) : sort<std::vector<std::uint64_t>>(*rows);
-  table_.budget.add_worklist(rows->size() * sizeof(RowId));
-  return {rows.release(), [&budget = table_.budget](const Worklist* ended) {
-            budget.remove_worklist(ended->size() * sizeof(RowId));
-            std::default_delete<const Worklist>{}(ended);
-          }};
+Lane::List::List(Table& table, Worklist rows) : Worklist{std::move(rows)}, budget_{table.budget} {
+  shrink_to_fit();
+  budget_.add_worklist(size() * sizeof(RowId));
+  if (size() <= most_rows_sorted_at_once || is_in_pieces() ||
+      table.bank_count() > most_banks_that_sort_in_steps) {
+    RowSort::sort_at_once(table, *this);
+  } else {
+    sort_.emplace(table, *this);
+  }
+}
+
+Lane::List::~List() { budget_.remove_worklist(size() * sizeof(RowId)); }
+
+bool Lane::List::go_on_sorting() {
+  if (!sort_) return false;
+  for (const effort::Meter meter; sort_ && meter.steps() < steps_of_sorting_in_a_round;) {
+    if (!sort_->take_step()) sort_.reset();
+  }
+  return true;
 }
 
 // It goes on where the last was cut, so that rows which keep changing starve no others.
@@ -149,36 +131,6 @@ Worklist Lane::gather(SlotMask recipients) {
   marked_tiles_.go_round(next_tile_[lowest_bit(recipients)], take);
   for (const unsigned position : SetBits{recipients}) next_tile_[position] = cut_at;
   return rows;
-}
-
-template <typename Keys>
-void Lane::sort(Worklist& rows) const {
-  Keys keys(rows.size());
-  const unsigned row_bits = std::bit_width(table_.rows.end());
-  const unsigned page_bits =
-      std::min<unsigned>(std::bit_width(table_.page_count()), 64 - offer_number_bits - row_bits);
-  constexpr std::size_t lead = 24;
-  for (std::size_t at = 0; at < rows.size(); ++at) {
-    const RowId later = rows[std::min(at + lead, rows.size() - 1)];
-    table_.rows.prefetch(later);
-    table_.rows.prefetch_home(later);
-    table_.rows.prefetch_class(table_.rows[rows[std::min(at + lead / 2, rows.size() - 1)]]);
-    table_.rows.prefetch_groups(table_.rows[rows[std::min(at + lead / 4, rows.size() - 1)]]);
-    keys[at] = sort_key(rows[at], page_bits) << row_bits | rows[at];
-  }
-  sort_keys(keys, row_bits);
-  for (std::size_t at = 0; at < rows.size(); ++at) rows[at] = keys[at] & bit_run(0, row_bits);
-}
-
-// Within a route, the order of the prefixes' ids is the one that a Kestrel reads fastest.
-inline std::uint64_t Lane::sort_key(RowId row, unsigned page_bits) const {
-  const Row& routes = table_.rows[row];
-  PrefixGroup room;
-  const PageId page = routes.is_class()
-                          ? table_.rows.members(row, room).front().page
-                          : page_of(table_.rows.known_place(row).value_or(routes.first()));
-  if (routes.installed == OfferId::none) return page;
-  return std::uint64_t{number_of(routes.installed)} << page_bits | (page & bit_run(0, page_bits));
 }
 
 }  // namespace kestrel

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "core/output/holdings.hpp"
-#include "core/output/worklist.hpp"
+#include "core/output/row_sort.hpp"
 #include "core/table/table.hpp"
 
 namespace kestrel {
@@ -48,7 +48,7 @@ class Lane {
     if ((ready & pending()) == 0) return;
     form_parties(ready);
     for (Party& party : parties_) {
-      if ((party.members & ready) == 0) continue;
+      if ((party.members & ready) == 0 || party.rows->go_on_sorting()) continue;
       if (const std::size_t end = next_stop(party, ready); end > party.position)
         party.position += send(Stretch{*party.rows, party.position, end}, party.members);
       if (party.position == party.rows->size()) listed_ &= ~std::exchange(party.members, 0);
@@ -62,8 +62,24 @@ class Lane {
     std::uint64_t rows = 0;
     bool operator==(const Tile&) const = default;
   };
+  class List : public Worklist {
+   public:
+    List(Table& table, Worklist rows);
+    List(const List&) = delete;
+    List& operator=(const List&) = delete;
+    List(List&&) = delete;
+    List& operator=(List&&) = delete;
+    ~List();
+
+    // Does a round's share of that. Returns false if none was left.
+    bool go_on_sorting();
+
+   private:
+    Budget& budget_;
+    std::optional<RowSort> sort_;
+  };
   struct Party {
-    std::shared_ptr<const Worklist> rows;
+    std::shared_ptr<List> rows;
     std::size_t position = 0;
     SlotMask members = 0;
   };
@@ -71,11 +87,7 @@ class Lane {
   void mark_rest(const Party& party, SlotMask recipients);
   void form_parties(SlotMask ready);
   [[nodiscard]] std::size_t next_stop(const Party& party, SlotMask ready) const;
-  std::shared_ptr<const Worklist> make_worklist(SlotMask recipients);
   Worklist gather(SlotMask recipients);
-  template <typename Keys>
-  void sort(Worklist& rows) const;
-  [[nodiscard]] std::uint64_t sort_key(RowId row, unsigned page_bits) const;
 
   Table& table_;
   const Holdings& holdings_;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration merge_interval = Seconds{10};
 constexpr Duration merge_interval_after_splits = Seconds{2};
+constexpr Duration longest_wait_for_a_repair = Seconds{1};
 constexpr std::size_t many_splits = 4096;
 constexpr std::size_t many_vacant_rows = 32 << 10;
 constexpr std::size_t many_vacant_pages = 2048;
@@ -62,7 +63,12 @@ Instant Housekeeper::merge_rows(Instant now, std::size_t rows_in_a_slice) {
     const Instant due = stirred_since_ + (has_grown ? merge_interval_after_splits : merge_interval);
     if (now < due && !is_flooded) return due;
     list_stirred_pages();
+    merging_since_ = now;
   }
+  // A repair goes first, but churn never ends.
+  if (const Instant latest = merging_since_ + longest_wait_for_a_repair;
+      now < latest && parts_.exporter.has_urgent_news() && !table.budget.is_short())
+    return latest;
   for (const effort::Meter meter; !pages_to_merge_.empty();) {
     if (meter.rows() >= rows_in_a_slice) return now;
     merge_next_pages();

@@ -57,6 +57,7 @@ class Housekeeper {
   std::function<void(PrefixGroup)> before_freeing_;
 
   Instant stirred_since_ = never;
+  Instant merging_since_;
   std::size_t rows_after_merging_ = 0;
   RowSet pages_to_merge_;
   // Work that was under way kept rows or ids in these, and its end stirs nothing.
