@@ -92,7 +92,8 @@ test-sanitized test-programs-sanitized: %-sanitized:
 
 THREADED_PARTS := bfd daemon
 THREADED_TESTS := $(wildcard $(patsubst %,tests/system/test_%*.py, \
-  bfd confirmed_reload forwarding host_changes kernel lifecycle looking_glass plan reload route_server rpki starvation update_log))
+  bfd confirmed_reload forwarding host_changes kernel lifecycle looking_glass plan reload route_server rpki starvation update_log \
+  writer))
 RACES := $(abspath $(BUILD)-threads/races)
 # ThreadSanitizer cannot place its shadow memory where addresses are randomized widely.
 # The daemon has no signal handlers, but a test uses one to stall a thread as its write returns.

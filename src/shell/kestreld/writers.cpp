@@ -32,6 +32,8 @@ void Writers::start(WriteJob job) {
 
 void Writers::finish() {
   std::unique_lock lock{mutex_};
+  for (std::size_t job = 1; job < std::min(jobs_.size(), jobs_worth_a_thread); ++job)
+    has_jobs_.notify_one();
   while (!jobs_.empty()) run_next(lock, scratch_);
   all_done_.wait(lock, [this] { return unfinished_ == 0; });
 }

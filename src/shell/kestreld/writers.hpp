@@ -10,9 +10,9 @@
 
 namespace kestrel {
 
-// Threads that write to sockets beside the main one. Most of a large route server's time is the
-// kernel's, copying the same bytes for each client (journal/route-server.md). No thread is started
-// until a round has many clients, and none runs outside a round.
+// Threads that write to sockets beside the main one. Most of a large router's time is spent on
+// copying the same bytes for each recipient (journal/writer-threads.md). No thread is started
+// until a round has many recipients, and none runs outside a round.
 class Writers {
  public:
   Writers() = default;

@@ -176,6 +176,15 @@ TEST_F(AStandIn, DoesNotHideAThreadThatIsBlocked) {
   EXPECT_EQ(heard_meanwhile, 0);
 }
 
+TEST_F(AStandIn, CoversAThreadThatSleepsUntilItsWritersAreDone) {
+  StandIn for_a_sleeper{
+      {.worked = [] { return Duration{}; }, .state = [] { return ThreadState::asleep; }}};
+  for_a_sleeper.note_wait_for_writers(true);
+  const StandIn::Line line{for_a_sleeper, ours.get(), 3s};
+  stall_until_keepalive();
+  EXPECT_GT(keepalives_heard, 0);
+}
+
 TEST_F(AStandIn, DoesNotHideAThreadThatLoops) {
   const StandIn::Line line{stand_in, ours.get(), 2s};
   const Duration work = main_thread_worked();

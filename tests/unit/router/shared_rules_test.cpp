@@ -369,6 +369,58 @@ TEST(ALoss, LetsALoneChangePassWithinAFewMilliseconds) {
   }
 }
 
+// The backup's routes for all rows go on one worklist.
+TEST(ALoss, HasNoLongTurnForItsWorklist) {
+  constexpr std::uint32_t table_size = 400'000;
+  MeteredRouter router{with_customers(own_rules(Kind::none, 2))};
+  router.announce(BusyRouter::preferred, 0, table_size, 1);
+  router.announce(BusyRouter::backup, 0, table_size, 4);
+  router.steps_to_finish();
+  router.lose(BusyRouter::preferred);
+  router.longest_turn = 0;
+  router.steps_to_finish();
+  EXPECT_LT(router.longest_turn, 1'200'000);
+}
+
+// The backup's rows can merge, and a pass for that falls due just then.
+TEST(ALoss, IsRepairedBeforeRowsAreMerged) {
+  constexpr std::uint32_t table_size = 100'000;
+  MeteredRouter router{with_customers(own_rules(Kind::none, 2))};
+  const auto pass = [&](Duration time) {
+    for (const Instant end = router.stage.now + time; router.stage.now < end;)
+      router.take_metered_turn();
+  };
+  router.announce(BusyRouter::preferred, 0, table_size, 1);
+  router.announce(BusyRouter::backup, 0, table_size, 4);
+  pass(25s);
+  router.announce(BusyRouter::backup, table_size, 1, 1);
+  pass(9990ms);
+  const Rows& rows = router.stage.router.rib().table().rows;
+  const std::size_t before = rows.count();
+  router.lose(BusyRouter::preferred);
+  while (router.stage.router.rib().has_dead_routes()) router.take_metered_turn();
+  router.take_metered_turn();
+  while (router.stage.router.rib().exporter().has_urgent_news()) {
+    ASSERT_EQ(rows.count(), before);
+    router.take_metered_turn();
+  }
+  pass(15s);
+  EXPECT_LT(rows.count(), before / 2);
+}
+
+// The worse table is a little ahead, so each of its routes could be sent and then replaced.
+TEST(TablesThatPourIn, ReachManyCustomersLittleMoreThanOnce) {
+  constexpr std::uint32_t table_size = 60'000;
+  MeteredRouter router{with_customers(own_rules(Kind::none, many))};
+  router.announce(BusyRouter::backup, 0, table_size, 1);
+  router.announce(BusyRouter::preferred, table_size, table_size, 1);
+  router.announce(BusyRouter::preferred, 0, table_size, 1);
+  router.steps_to_finish();
+  const Neighbor& customer = *router.stage.router.neighbors().back();
+  EXPECT_EQ(customer.advertised(), 2 * table_size);
+  EXPECT_LT(customer.counters().sent.prefixes, 2.4 * table_size);
+}
+
 // They call one after another, while the table is on its way to the others.
 TEST(LateCallers, JoinATransferThatIsUnderWay) {
   constexpr std::uint32_t table_size = 60'000;
