@@ -67,7 +67,8 @@ Instant Housekeeper::merge_rows(Instant now, std::size_t rows_in_a_slice) {
   }
   // A repair goes first, but churn never ends.
   if (const Instant latest = merging_since_ + longest_wait_for_a_repair;
-      now < latest && parts_.exporter.has_urgent_news() && !table.budget.is_short())
+      now < latest && parts_.exporter.has_urgent_news() && parts_.exporter.can_fill() &&
+      !table.budget.is_short())
     return latest;
   for (const effort::Meter meter; !pages_to_merge_.empty();) {
     if (meter.rows() >= rows_in_a_slice) return now;

@@ -17,6 +17,9 @@ class Rib {
   // What is changing the table at this moment.
   enum class Work : std::uint8_t { offers, sweeping, reassessing };
 
+  // A router whose turns are so far apart gains nothing by short ones, and a loss has a deadline.
+  static constexpr Duration late_turn = Milliseconds{50};
+
   explicit Rib(std::uint64_t seed)
       : table_{seed},
         exporter_{table_, installer_, seed},

@@ -9,6 +9,7 @@ namespace {
 // ones, by a row for each byte just read, so that heavy input cannot starve them.
 constexpr std::size_t smallest_slice = 2048;
 constexpr std::size_t largest_slice = 65536;
+constexpr std::size_t most_bytes_of_a_lone_change = 1024;
 // Output goes on for about as long as such a slice takes, so that it keeps up with the input too.
 constexpr effort::Steps least_steps_of_output = 200'000;
 constexpr effort::Steps least_steps_of_a_repair = 600'000;
@@ -26,6 +27,26 @@ constexpr std::size_t most_turns_without_new_routes = 7;
 
 Instant Scheduler::finish_turn(Instant now, Instant timers_due) {
   const std::size_t bytes_read = std::exchange(bytes_read_, 0);
+  if (is_for_a_lone_change(now, bytes_read)) {
+    long_job_at_ = Instant::min();
+    parts_.rib.run(now, 0);
+    send_round(now, true);
+    return now;
+  }
+  const effort::Meter meter;
+  const Instant due = take_turn(now, timers_due, bytes_read);
+  long_job_at_ = due <= now && meter.steps() >= least_steps_of_output ? now : Instant::min();
+  return due;
+}
+
+// It has waited for one slice of a long job already, so the next is left to another turn. A router
+// that is late needs all its turns for the job.
+bool Scheduler::is_for_a_lone_change(Instant now, std::size_t bytes_read) const {
+  return long_job_at_ > now - Rib::late_turn && bytes_read != 0 &&
+         bytes_read <= most_bytes_of_a_lone_change && parts_.rib.has_undecided_rows();
+}
+
+Instant Scheduler::take_turn(Instant now, Instant timers_due, std::size_t bytes_read) {
   const Instant table_due =
       parts_.rib.run(now, std::min(largest_slice, smallest_slice + bytes_read));
   const Exporter& exporter = parts_.rib.exporter();

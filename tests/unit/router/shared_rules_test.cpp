@@ -369,6 +369,24 @@ TEST(ALoss, LetsALoneChangePassWithinAFewMilliseconds) {
   }
 }
 
+TEST(ALoss, TakesTurnsWithLoneChangesThatNeverCease) {
+  constexpr std::uint32_t table_size = 100'000;
+  MeteredRouter router{with_customers(own_rules(Kind::none, 2))};
+  for (const std::size_t provider : {BusyRouter::preferred, BusyRouter::backup})
+    router.announce(provider, 0, table_size, 1);
+  router.steps_to_finish();
+  router.lose(BusyRouter::preferred);
+  router.take_metered_turn();
+  for (std::uint32_t turn = 0; router.stage.router.rib().has_dead_routes(); ++turn) {
+    ASSERT_LT(turn, 40);
+    router.announce(providers, table_size + turn, 1, 1);
+    const effort::Meter meter;
+    router.take_turn(2ms);
+    EXPECT_EQ(meter.steps() < 20'000, turn % 2 == 0) << "in turn " << turn;
+    EXPECT_TRUE(router.take_news().announced.contains(numbered(table_size + turn)));
+  }
+}
+
 // The backup's routes for all rows go on one worklist.
 TEST(ALoss, HasNoLongTurnForItsWorklist) {
   constexpr std::uint32_t table_size = 400'000;
@@ -418,7 +436,7 @@ TEST(TablesThatPourIn, ReachManyCustomersLittleMoreThanOnce) {
   router.steps_to_finish();
   const Neighbor& customer = *router.stage.router.neighbors().back();
   EXPECT_EQ(customer.advertised(), 2 * table_size);
-  EXPECT_LT(customer.counters().sent.prefixes, 2.4 * table_size);
+  EXPECT_LT(customer.history().sent.prefixes, 2.4 * table_size);
 }
 
 // They call one after another, while the table is on its way to the others.
