@@ -6,8 +6,8 @@
 
 **Cause:** The loss was swept in turns of 256,000 rows, and all rows whose holds had ended were scheduled in one turn.
 
-**Fix:** Both go [in slices](../short-turns-in-a-loss.md), and lone changes leave between those.
+**Fix:** Both go [in slices](../short-turns-in-a-loss.md), and lone changes leave between those. [Later](../writer-threads.md#an-unrelated-change-during-a-loss) they got a turn of their own, and long worklists were sorted in steps.
 
-**Test:** `ALoss.LetsALoneChangePassWithinAFewMilliseconds`.
+**Test:** `ALoss.LetsALoneChangePassWithinAFewMilliseconds`, `ALoss.TakesTurnsWithLoneChangesThatNeverCease` and `ALoss.HasNoLongTurnForItsWorklist`.
 
 **What remains:** The slowest still took 18 to 25 ms on an overloaded machine, and 38 to 69 ms beside stalled customers.

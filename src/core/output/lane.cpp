@@ -10,7 +10,7 @@ constexpr std::size_t shortest_limit = 512;
 // their rounds take longer than a sort anyway.
 constexpr std::size_t most_rows_sorted_at_once = 64 << 10;
 constexpr std::size_t most_banks_that_sort_in_steps = 2;
-constexpr effort::Steps steps_of_sorting_in_a_round = 200'000;
+constexpr effort::Steps steps_of_sorting_in_a_round = 100'000;
 
 }  // namespace
 
@@ -79,15 +79,15 @@ void Lane::form_parties(SlotMask ready) {
     parties_.push_back({parties_[at].rows, parties_[at].position, left_behind});
   }
   if (const SlotMask starting = ready & marked_ & ~listed_; starting != 0) {
-    parties_.push_back({std::make_shared<List>(table_, gather(starting)), 0, starting});
+    parties_.push_back({std::make_shared<List>(table_, gather(starting), sorting_), 0, starting});
     listed_ |= starting;
   }
 }
 
-Lane::List::List(Table& table, Worklist rows) : Worklist{std::move(rows)}, budget_{table.budget} {
+Lane::List::List(Table& table, Worklist rows, Sorting sorting) : Worklist{std::move(rows)}, budget_{table.budget} {
   shrink_to_fit();
   budget_.add_worklist(size() * sizeof(RowId));
-  if (size() <= most_rows_sorted_at_once || is_in_pieces() ||
+  if (sorting == Sorting::at_once || size() <= most_rows_sorted_at_once || is_in_pieces() ||
       table.bank_count() > most_banks_that_sort_in_steps) {
     RowSort::sort_at_once(table, *this);
   } else {
@@ -99,6 +99,10 @@ Lane::List::~List() { budget_.remove_worklist(size() * sizeof(RowId)); }
 
 bool Lane::List::go_on_sorting() {
   if (!sort_) return false;
+  if (std::exchange(is_just_gathered_, false)) {  // which was this round's share
+    effort::spend(size());
+    return true;
+  }
   for (const effort::Meter meter; sort_ && meter.steps() < steps_of_sorting_in_a_round;) {
     if (!sort_->take_step()) sort_.reset();
   }

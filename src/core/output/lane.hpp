@@ -16,7 +16,11 @@ namespace kestrel {
 // the lane, if memory allows only a short worklist.
 class Lane {
  public:
-  Lane(Table& table, const Holdings& holdings) : table_{table}, holdings_{holdings} {}
+  // A lane sends nothing while it sorts in steps, so lesser news must not take its rounds meanwhile.
+  enum class Sorting : std::uint8_t { at_once, in_steps };
+
+  Lane(Table& table, const Holdings& holdings, Sorting sorting = Sorting::at_once)
+      : table_{table}, holdings_{holdings}, sorting_{sorting} {}
 
   void keep_open(std::size_t bytes) { tiles_.keep_open(bytes); }
   void mark(RowId row, SlotMask recipients) {
@@ -64,7 +68,7 @@ class Lane {
   };
   class List : public Worklist {
    public:
-    List(Table& table, Worklist rows);
+    List(Table& table, Worklist rows, Sorting sorting);
     List(const List&) = delete;
     List& operator=(const List&) = delete;
     List(List&&) = delete;
@@ -77,6 +81,7 @@ class Lane {
    private:
     Budget& budget_;
     std::optional<RowSort> sort_;
+    bool is_just_gathered_ = true;
   };
   struct Party {
     std::shared_ptr<List> rows;
@@ -91,6 +96,7 @@ class Lane {
 
   Table& table_;
   const Holdings& holdings_;
+  Sorting sorting_;
   FoldedArray<Tile> tiles_;  // of 64 rows
   RowSet marked_tiles_;
   std::array<std::uint32_t, bank_size> next_tile_{};  // where each one's last worklist was cut

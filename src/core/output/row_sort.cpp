@@ -8,7 +8,7 @@
 namespace kestrel {
 namespace {
 
-constexpr std::size_t keys_in_a_step = 1 << 17;
+constexpr std::size_t keys_in_a_step = 1 << 16;
 constexpr std::size_t fewest_for_digits = 256;  // which take a third of the time of comparing
 constexpr unsigned digit_bits = 10;
 
@@ -66,6 +66,7 @@ RowSort::RowSort(Table& table, Worklist& rows)
       bytes_{2 * sizeof(std::uint64_t) * rows.size()} {
   table.budget.add_worklist(bytes_);
   keys_.reserve(rows.size());
+  sorted_.reserve(rows.size());
 }
 
 bool RowSort::take_step() {
@@ -74,13 +75,11 @@ bool RowSort::take_step() {
                   page_bits_, keys_);
     bits_in_use_ = std::reduce(keys_.begin() + static_cast<std::ptrdiff_t>(done), keys_.end(),
                                bits_in_use_, std::bit_or{});
+    sorted_.resize(keys_.size());  // its new pages take as long as the keys
+    effort::spend(keys_.size() - done);
     return true;
   }
   effort::spend(keys_.size() / 2);
-  if (sorted_.empty()) {
-    sorted_.resize(keys_.size());
-    return true;
-  }
   if (std::cmp_greater_equal(shift_, std::bit_width(bits_in_use_))) {
     put_in_order(keys_, row_bits_, rows_);
     return false;

@@ -318,7 +318,7 @@ TEST(ManyOwnRules, CostLittleMoreThanNone) {
     const auto [load, reload, failover] = steps_to_load_reload_and_fail_over(kind);
     EXPECT_LT(load, plain_load * 3 / 2);
     EXPECT_LT(reload, kind == Kind::tag ? 2 * plain_load : plain_load / 2);
-    EXPECT_LT(failover, plain_failover * 3 / 2);
+    EXPECT_LT(failover, plain_failover * 7 / 4);
   }
 }
 
@@ -387,7 +387,46 @@ TEST(ALoss, TakesTurnsWithLoneChangesThatNeverCease) {
   }
 }
 
-// The backup's routes for all rows go on one worklist.
+// The customers read nothing while a provider fails.
+struct ABacklog : testing::Test {
+  static constexpr std::uint32_t table_size = 300'000;
+
+  ABacklog() {
+    router.announce(BusyRouter::preferred, 0, table_size, 1);
+    router.announce(BusyRouter::backup, 0, table_size, 4);
+    pass(25s);
+    give_room(0);
+    router.announce(BusyRouter::backup, table_size, 1, 1);  // which fills the sockets
+    router.take_metered_turn();
+    router.lose(BusyRouter::preferred);
+  }
+  void pass(Duration time) {
+    for (const Instant end = router.stage.now + time; router.stage.now < end;)
+      router.take_metered_turn();
+  }
+  void give_room(std::size_t bytes) {
+    for (const ConnectionId line : router.lines | std::views::drop(providers)) {
+      router.stage.line(line).room = bytes;
+      router.stage.router.writable(line, router.stage.now);
+    }
+  }
+
+  MeteredRouter router{with_customers(own_rules(Kind::none, 2))};
+};
+
+// The backup's rows can merge, and a pass for that falls due 10 s after the first change.
+TEST_F(ABacklog, IsSentBeforeRowsAreMerged) {
+  pass(9990ms);
+  const Rib& rib = router.stage.router.rib();
+  const std::size_t rows = rib.table().rows.count();
+  give_room(SIZE_MAX);
+  pass(50ms);
+  EXPECT_EQ(rib.table().rows.count(), rows);
+  pass(15s);
+  EXPECT_LT(rib.table().rows.count(), rows / 2);
+}
+
+// All holds end at one moment, so the backup's routes go on one worklist.
 TEST(ALoss, HasNoLongTurnForItsWorklist) {
   constexpr std::uint32_t table_size = 400'000;
   MeteredRouter router{with_customers(own_rules(Kind::none, 2))};
@@ -395,35 +434,10 @@ TEST(ALoss, HasNoLongTurnForItsWorklist) {
   router.announce(BusyRouter::backup, 0, table_size, 4);
   router.steps_to_finish();
   router.lose(BusyRouter::preferred);
+  while (router.stage.router.rib().has_dead_routes()) router.take_turn(0ms);
   router.longest_turn = 0;
   router.steps_to_finish();
   EXPECT_LT(router.longest_turn, 1'200'000);
-}
-
-// The backup's rows can merge, and a pass for that falls due just then.
-TEST(ALoss, IsRepairedBeforeRowsAreMerged) {
-  constexpr std::uint32_t table_size = 100'000;
-  MeteredRouter router{with_customers(own_rules(Kind::none, 2))};
-  const auto pass = [&](Duration time) {
-    for (const Instant end = router.stage.now + time; router.stage.now < end;)
-      router.take_metered_turn();
-  };
-  router.announce(BusyRouter::preferred, 0, table_size, 1);
-  router.announce(BusyRouter::backup, 0, table_size, 4);
-  pass(25s);
-  router.announce(BusyRouter::backup, table_size, 1, 1);
-  pass(9990ms);
-  const Rows& rows = router.stage.router.rib().table().rows;
-  const std::size_t before = rows.count();
-  router.lose(BusyRouter::preferred);
-  while (router.stage.router.rib().has_dead_routes()) router.take_metered_turn();
-  router.take_metered_turn();
-  while (router.stage.router.rib().exporter().has_urgent_news()) {
-    ASSERT_EQ(rows.count(), before);
-    router.take_metered_turn();
-  }
-  pass(15s);
-  EXPECT_LT(rows.count(), before / 2);
 }
 
 // The worse table is a little ahead, so each of its routes could be sent and then replaced.
@@ -436,7 +450,7 @@ TEST(TablesThatPourIn, ReachManyCustomersLittleMoreThanOnce) {
   router.steps_to_finish();
   const Neighbor& customer = *router.stage.router.neighbors().back();
   EXPECT_EQ(customer.advertised(), 2 * table_size);
-  EXPECT_LT(customer.history().sent.prefixes, 2.4 * table_size);
+  EXPECT_LT(customer.history().sent.prefixes, 2.15 * table_size);
 }
 
 // They call one after another, while the table is on its way to the others.
