@@ -34,7 +34,8 @@ def test_each_customer_gets_its_own_tag_beside_a_stalled_one_and_through_an_upgr
     stalled.receive_buffer = 4096
     start_with(kestrel, first, second, *readers)
     crowd.connect(range(len(crowd.members)))
-    wait_equal(lambda: {one["state"] for one in kestrel.query("show", "neighbors")}, {"established"})
+    wait_equal(lambda: {one["state"] for one in kestrel.query("show", "neighbors")},
+               {"established"})
 
     def expect(reader: Speaker, sender: Speaker, version: int) -> None:
         wait_equal(reader.routes, {

@@ -84,7 +84,8 @@ void Lane::form_parties(SlotMask ready) {
   }
 }
 
-Lane::List::List(Table& table, Worklist rows, Sorting sorting) : Worklist{std::move(rows)}, budget_{table.budget} {
+Lane::List::List(Table& table, Worklist rows, Sorting sorting)
+    : Worklist{std::move(rows)}, budget_{table.budget} {
   shrink_to_fit();
   budget_.add_worklist(size() * sizeof(RowId));
   if (sorting == Sorting::at_once || size() <= most_rows_sorted_at_once || is_in_pieces() ||

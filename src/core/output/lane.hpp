@@ -16,7 +16,8 @@ namespace kestrel {
 // the lane, if memory allows only a short worklist.
 class Lane {
  public:
-  // A lane sends nothing while it sorts in steps, so lesser news must not take its rounds meanwhile.
+  // A lane sends nothing while it sorts in steps, so lesser news must not take its rounds
+  // meanwhile.
   enum class Sorting : std::uint8_t { at_once, in_steps };
 
   Lane(Table& table, const Holdings& holdings, Sorting sorting = Sorting::at_once)

@@ -98,7 +98,8 @@ bool RowSort::take_step() {
 
 void RowSort::sort_at_once(Table& table, Worklist& rows) {
   if (rows.size() < fewest_for_digits) {
-    sort_by_comparing(table, rows, boost::container::static_vector<std::uint64_t, fewest_for_digits>{});
+    sort_by_comparing(table, rows,
+                      boost::container::static_vector<std::uint64_t, fewest_for_digits>{});
   } else if (rows.is_in_pieces()) {
     sort_by_comparing(table, rows, std::deque<std::uint64_t>{});
   } else {

@@ -62,7 +62,8 @@ void UpdateWriter::note_messages(Block& block, std::size_t start, const Exported
        (route.has_our_next_hop() || !tags_.empty()) && at < block.bytes.size();
        at += load_big_u16(block.bytes.data() + at + marker_size)) {
     if (route.has_our_next_hop())
-      block.next_hops[block.family].push_back(static_cast<std::uint32_t>(at + route.message().next_hop_offset()));
+      block.next_hops[block.family].push_back(
+          static_cast<std::uint32_t>(at + route.message().next_hop_offset()));
     if (!tags_.empty()) find_tags(block, at);
   }
   if (block.bytes.size() >= bytes_in_a_block) hand_over(block);

@@ -65,8 +65,8 @@ bool Scheduler::send_rounds(Instant now, std::size_t bytes_read) {
   Exporter& exporter = parts_.rib.exporter();
   const std::size_t allowance =
       bytes_read < least_bytes_of_a_table ? 0 : bytes_read * bytes_sent_for_a_byte_read;
-  overdraft_ =
-      std::min(overdraft_ - std::min(overdraft_, allowance), most_turns_without_new_routes * allowance);
+  overdraft_ = std::min(overdraft_ - std::min(overdraft_, allowance),
+                        most_turns_without_new_routes * allowance);
   const effort::Meter meter;
   bool puts_off = false;
   bool has_had_its_share = false;
@@ -97,8 +97,10 @@ std::size_t Scheduler::send_round(Instant now, bool only_lone_changes) {
              connection.flush(now);
              if (!keeps_buffers(parts_.rib.table())) connection.release_buffer();
            },
-       .start_flushing = [&](Bank bank,
-                             const SharedRound& round) { shared_bytes += send_shared(bank, round, now); },
+       .start_flushing =
+           [&](Bank bank, const SharedRound& round) {
+             shared_bytes += send_shared(bank, round, now);
+           },
        .finish_flushing = [this] { parts_.host.finish_jobs(); }},
       only_lone_changes);
   return shared_bytes;

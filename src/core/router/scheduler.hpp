@@ -24,8 +24,8 @@ class Scheduler {
 
   RouterParts& parts_;
   const Roster& roster_;
-  std::size_t bytes_read_ = 0;  // since the last turn
-  std::size_t overdraft_ = 0;   // bytes of output that the input has yet to make up for
+  std::size_t bytes_read_ = 0;            // since the last turn
+  std::size_t overdraft_ = 0;             // bytes of output that the input has yet to make up for
   Instant long_job_at_ = Instant::min();  // the last turn, if it did a slice and left more
 };
 
