@@ -60,3 +60,5 @@ The border's failover went from 0.63, 0.69 and 0.91 s to 0.64, 0.56 and 0.65, in
 
 The routing thread still marks, judges and encodes each row once for each bank of 64 recipients. That takes about 0.13 s a bank for a failover, and its profile is flat, with cache misses on top.
 The next step would be one encoding for all banks that are at the same place in a worklist. Gathering a worklist is still one step.
+
+A route server's clients keep their buffers and get their new routes at once, as before. Treating them like other recipients raised that server's peak from 76 MiB to 84, and gained no time.

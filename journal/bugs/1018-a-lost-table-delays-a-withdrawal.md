@@ -10,4 +10,4 @@
 
 **Test:** `ALoss.LetsALoneChangePassWithinAFewMilliseconds`, `ALoss.TakesTurnsWithLoneChangesThatNeverCease` and `ALoss.HasNoLongTurnForItsWorklist`.
 
-**What remains:** The slowest still took 18 to 25 ms on an overloaded machine, and 38 to 69 ms beside stalled customers.
+**What remains:** On an overloaded machine the slowest took 14 to 29 ms in five runs of six, with or without stalled customers, and 197 ms in the sixth, in which the daemon waited 124 ms for a core.

@@ -86,7 +86,7 @@ bool Scheduler::send_rounds(Instant now, std::size_t bytes_read) {
   return has_had_its_share || puts_off;
 }
 
-// Returns how many bytes the banks' shared rounds had, for all recipients together.
+// Returns how many bytes the banks' shared rounds had, for all but a route server's clients.
 std::size_t Scheduler::send_round(Instant now, bool only_lone_changes) {
   std::size_t shared_bytes = 0;
   parts_.rib.exporter().fill(
@@ -108,15 +108,18 @@ std::size_t Scheduler::send_round(Instant now, bool only_lone_changes) {
 
 // The host may write these while the next bank is filled.
 std::size_t Scheduler::send_shared(Bank bank, const SharedRound& round, Instant now) {
+  // A route server's clients need their own buffers for withdrawals.
+  const SlotMask clients = parts_.rib.exporter().recipients(bank).clients();
+  const SlotMask keeping = keeps_buffers(parts_.rib.table()) ? clients : 0;
   const auto start_job = [&](SlotMask some) {
-    parts_.host.start_job([this, bank, some, &round, now](Buffer& scratch) {
+    parts_.host.start_job([this, bank, some, keeping, &round, now](Buffer& scratch) {
       for (const unsigned position : SetBits{some}) {
         Connection& connection = *roster_.at(slot_at(bank, position))->session().established();
         scratch.clear();
         scratch.append(connection.output().bytes());
         round.copy_for(position, scratch);
         connection.flush(scratch.bytes(), now);
-        connection.release_buffer();
+        if ((keeping & bit(position)) == 0) connection.release_buffer();
       }
     });
   };
@@ -124,7 +127,7 @@ std::size_t Scheduler::send_shared(Bank bank, const SharedRound& round, Instant 
   std::size_t bytes = 0;
   for (const unsigned position : SetBits{round.addressed()}) {
     effort::spend(steps_for_a_shared_write + round.size_for(position) / 64);
-    bytes += round.size_for(position);
+    if ((clients & bit(position)) == 0) bytes += round.size_for(position);
     some |= bit(position);
     if (count_bits(some) == recipients_in_a_job) start_job(std::exchange(some, 0));
   }
