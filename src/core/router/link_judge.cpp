@@ -94,6 +94,13 @@ void LinkJudge::note_other_way(Instant now) {
   due_ = now;
 }
 
+// After a relapse, the wait also has to show that the link will last.
+void LinkJudge::confirm_return(Instant now) {
+  if (!is_on_probation()) return;
+  resent_by_ = due_ = now;
+  if (!is_relapse_) usable_at_ = now;
+}
+
 bool LinkJudge::look(const ConnectionHealth& health, const Circumstances& circumstances,
                      Instant now) {
   const bool has_delivered = std::exchange(delivered_, health.delivered) != health.delivered;
@@ -303,6 +310,7 @@ void LinkJudge::suspect(Instant now) {
         (unforgiven + time_to_forgive_one - Duration{1}) / time_to_forgive_one,
         probations.size() - 1);
     probation_ = probations.at(recent);
+    is_relapse_ = recent > 0;
     cut_since_ = unanswered_since_ - longest_unnoticed_cut;
   }
   forgiven_at_ = std::min<Instant>(std::max(forgiven_at_, now) + time_to_forgive_one,

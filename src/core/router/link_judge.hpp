@@ -47,6 +47,8 @@ class LinkJudge {
   void accuse(Instant now);
   // The customer has told us, by way of others, that it has another provider.
   void note_other_way(Instant now);
+  // The neighbor has said, since the link answered again, that it owes us nothing more.
+  void confirm_return(Instant now);
   [[nodiscard]] bool wants_look(Instant now) const { return now >= due_; }
   // Returns whether to send a probe: any byte that the neighbor's TCP has to acknowledge.
   [[nodiscard]] bool look(const ConnectionHealth& health, const Circumstances& circumstances,
@@ -173,6 +175,7 @@ class LinkJudge {
   Instant usable_at_ = never;
   Instant forgiven_at_;  // each suspicion moves it on, and time catches up
   Duration probation_{};
+  bool is_relapse_ = false;  // the suspicion began before an earlier one was forgiven
 };
 
 }  // namespace kestrel

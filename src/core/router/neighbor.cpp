@@ -7,6 +7,7 @@
 #include "core/router/higher_limit.hpp"
 #include "core/router/other_ways.hpp"
 #include "core/router/received_paths.hpp"
+#include "core/router/router_sync.hpp"
 #include "core/table/tails.hpp"
 
 namespace kestrel {
@@ -214,6 +215,7 @@ Bytes Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
   if (is_established()) {
     note_heard(now);
     note_sync();
+    if (judge_.is_suspect()) follow_return(now);
     if (const auto committed = commit_input(); !committed) session_.reset(committed.error(), now);
     // Hundreds of members' small tables would crowd out the lone changes.
     if (!had_sent_its_table && has_sent_its_table() &&
@@ -296,7 +298,10 @@ void Neighbor::look_at_link(Connection& connection, Instant now) {
   const Circumstances around = circumstances(connection, now);
   const Instant last_outage = judge_.unanswered_since();
   const ConnectionHealth health = parts_.host.health(connection.id);
+  const bool was_on_probation = judge_.is_on_probation();
   if (judge_.look(health, around, now)) connection.probe();
+  if (judge_.is_on_probation() && !was_on_probation && connection.agreement.catalogs)
+    send_sync(connection, now);
   if (judge_.unanswered_since() == last_outage) return;
   life_.note_outage(judge_.unanswered_since(), health, terms_of(connection), now);
 }
@@ -315,8 +320,19 @@ void Neighbor::note_heard(Instant now) {
 }
 
 void Neighbor::note_sync() {
-  if (session_.established()->sync.owed && config_.session.relationship == Relationship::internal)
+  if (!session_.established()->sync.owed) return;
+  if (config_.session.relationship == Relationship::internal) {
     parts_.owes_synced = true;
+  } else {
+    parts_.returning.insert(slot_);
+  }
+}
+
+void Neighbor::follow_return(Instant now) {
+  const Connection& connection = *session_.established();
+  if (!connection.agreement.catalogs || connection.sync.confirmed != connection.sync.asked) return;
+  judge_.confirm_return(now);
+  if (judge_.wants_look(now)) timers_changed();
 }
 
 void Neighbor::report_link(SourceState before, Instant now) {

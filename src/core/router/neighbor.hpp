@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "core/base/rate_limit.hpp"
 #include "core/router/agenda.hpp"
@@ -82,10 +83,11 @@ struct RouterParts {
   boost::unordered_flat_map<ConnectionId, Slot> owners;
   bool is_departing = false;
   bool forgoes_restart = false;  // this stop is an ordinary one, whatever the sessions agreed
-  bool owes_synced = false;      // to some neighbor
+  bool owes_synced = false;      // to some iBGP neighbor
   RollCall roll_call{host};
   RecentLosses losses;
   LossFlood flood{};
+  std::set<Slot> returning{};  // the eBGP neighbors that are owed a SYNCED
   std::weak_ptr<const RoaTable> latest_awaited_roas;
   // After a graceful restart of ours: until when neighbors may have our routes from before.
   Instant remembered_until = Instant::min();
@@ -275,6 +277,7 @@ class Neighbor : private SessionListener {
   void report_state();
   void note_heard(Instant now);
   void note_sync();
+  void follow_return(Instant now);
   // Over its slots, while it has routes.
   [[nodiscard]] std::size_t sum_of(const auto& count) const;
   std::expected<void, Notification> take_paths(Update& update);

@@ -129,6 +129,7 @@ class Router {
   void spread_losses(Instant now);
   void recover(Instant now);
   Instant answer_syncs(Instant now);
+  void answer_returning(Instant now);
   void note_round_trip(const Neighbor& neighbor);
 
   RouterParts parts_;

@@ -1,4 +1,7 @@
-// Lets a drain wait until our other routers forward as they have decided (journal/bugs/157).
+// Lets a drain wait until our other routers forward as they have decided (journal/bugs/157),
+// and a link that answers again wait for the withdrawals that the cut has held up.
+
+#include "core/router/router_sync.hpp"
 
 #include "core/router/router.hpp"
 
@@ -24,11 +27,14 @@ void send(RecordKind kind, std::uint16_t serial, Connection& connection, Instant
 
 }  // namespace
 
+void send_sync(Connection& connection, Instant now) {
+  send(RecordKind::sync, ++connection.sync.asked, connection, now);
+}
+
 void Router::start_sync() {
   for (const auto& neighbor : neighbors()) {
     Connection* connection = connection_inside(*neighbor);
-    if (connection != nullptr && connection->agreement.catalogs)
-      send(RecordKind::sync, ++connection->sync.asked, *connection, now_);
+    if (connection != nullptr && connection->agreement.catalogs) send_sync(*connection, now_);
   }
 }
 
@@ -57,6 +63,21 @@ Instant Router::answer_syncs(Instant now) {
   }
   parts_.owes_synced = false;
   return never;
+}
+
+// If a socket has room and no round could be filled, that neighbor has been sent all our news.
+// Whatever stands in the way ends in a further turn, so this needs no timer.
+void Router::answer_returning(Instant now) {
+  if (parts_.returning.empty() || parts_.rib.is_busy() || parts_.rib.exporter().can_fill()) return;
+  std::erase_if(parts_.returning, [&](Slot slot) {
+    Neighbor* neighbor = roster_.at(slot);
+    Connection* connection = neighbor != nullptr ? neighbor->session().established() : nullptr;
+    if (connection == nullptr || connection_inside(*neighbor) != nullptr) return true;
+    if (!connection->has_room()) return false;
+    if (const auto serial = std::exchange(connection->sync.owed, {}))
+      send(RecordKind::synced, *serial, *connection, now);
+    return true;
+  });
 }
 
 }  // namespace kestrel

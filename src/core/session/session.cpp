@@ -146,9 +146,11 @@ void Session::reset(const Notification& reason, Instant now) {
 }
 
 void Session::path_failed(const std::string& reason, Instant now) {
-  if (established_ != nullptr) established_->ending.is_path_dead = true;
+  const bool was_established = established_ != nullptr;
+  if (was_established) established_->ending.is_path_dead = true;
   if (outbound_) drop(*outbound_, reason, Weight::lost_connection, now);
   if (inbound_) drop(*inbound_, reason, Weight::lost_connection, now);
+  waits_for_path_ |= was_established;
   listener_.given_up(reason);
 }
 
@@ -195,6 +197,7 @@ void Session::resume(const BackOff& back_off, Instant now) {
   back_off_ = back_off.length;
   refuse_until_ = back_off.refuse_until;
   dial_at_ = std::max(now, refuse_until_);
+  waits_for_path_ = false;
   passed_limit_at_ = restart_time_ ? back_off.passed_limit_at : std::nullopt;
 }
 
@@ -405,6 +408,7 @@ void Session::back_off_after(const Notification& reason, Instant now) {
   if (!reason.is_over_limit() && !reason.refuses_open()) return;
   back_off_ = std::clamp(2 * back_off_, first_back_off, longest_back_off);
   dial_at_ = now + jittered(back_off_);
+  waits_for_path_ = false;
 }
 
 Session::Weight Session::weight_of(const Notification& reason, const Connection& connection) {
@@ -443,7 +447,10 @@ void Session::drop(Connection& connection, std::string reason, Weight weight, In
   listener_.timers_changed();
   connection.state = idle;
   closed_.push_back(std::move(&connection == outbound_.get() ? outbound_ : inbound_));
-  if (!was_dialling) dial_at_ = std::max(dial_at_, now + jittered(redial_after_loss));
+  if (was_dialling) return;
+  dial_at_ = std::max(dial_at_, now + jittered(redial_after_loss));
+  waits_for_path_ = false;
+  eager_until_ = {};
 }
 
 // RFC 4271 §10.

@@ -73,6 +73,8 @@ class Session {
   void reset(const Notification& reason, Instant now);
   // The same without a NOTIFICATION, for when none could arrive.
   void path_failed(const std::string& reason, Instant now);
+  // There is a sign that the path works again. It brings a call forward, but ends no back-off.
+  void path_returned(Instant now);
   void disable(const Notification& reason, Instant now);
   // The same without a NOTIFICATION, so that the neighbor keeps our routes.
   void disable_for_restart(Instant now);
@@ -196,6 +198,9 @@ class Session {
   // Closed connections live until the next run_timers(), since their callers still hold them.
   std::vector<std::unique_ptr<Connection>> closed_;
   Instant dial_at_;
+  bool waits_for_path_ = false;  // only a dead path is why `dial_at_` is not now
+  Instant eager_until_;          // a call that goes unanswered is soon repeated
+  bool is_call_eager_ = false;   // the latest is one of those
   Instant awaited_until_;  // by a neighbor that may hold our stale routes
   unsigned unanswered_dials_ = 0;
   bool is_call_unanswered_ = false;  // our OPEN is out on it. This outlasts an upgrade

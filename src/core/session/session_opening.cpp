@@ -13,6 +13,9 @@ namespace {
 using enum SessionState;
 
 constexpr Duration connect_retry = Seconds{2};
+// The first call after a path's return is often lost, as the far end's carrier comes a little later.
+constexpr Duration eager_retry = Milliseconds{250};
+constexpr Duration time_of_eagerness = Milliseconds{600};
 // Every so often an attempt gets longer, or a path with a round trip of seconds would never
 // connect. Linux repeats the SYN meanwhile.
 constexpr unsigned dials_to_a_patient_one = 7;
@@ -113,6 +116,16 @@ void Session::note_stale_routes_left(Duration time_to_notice, Instant now) {
   listener_.timers_changed();
 }
 
+void Session::path_returned(Instant now) {
+  if (!waits_for_path_ || established_ != nullptr || now < eager_until_) return;
+  // As one that has not had its time, it is no evidence that the neighbor is gone.
+  if (outbound_ && outbound_->state == connect && !is_answered(host_.health(outbound_->id)))
+    drop(*outbound_, {}, Weight::none, now);
+  eager_until_ = now + time_of_eagerness;
+  dial_at_ = std::min(dial_at_, now);
+  listener_.timers_changed();
+}
+
 void Session::dial(Instant now) {
   if (!listener_.may_establish()) {
     dial_at_ = now + readiness_poll;
@@ -123,6 +136,7 @@ void Session::dial(Instant now) {
     dial_at_ = now + time_to_read;
     return;
   }
+  if (outbound_ && is_call_eager_) drop(*outbound_, {}, Weight::none, now);
   if (outbound_ && ++unanswered_dials_ % (dials_to_a_patient_one + 1) == dials_to_a_patient_one) {
     dial_at_ = now + further_wait;
     return;
@@ -135,7 +149,9 @@ void Session::dial(Instant now) {
       listener_.given_up("it does not answer our call");
   }
   outbound_ = add_connection(host_.dial(terms()));
-  dial_at_ = now + jittered(connect_retry);
+  is_call_eager_ = now + eager_retry < eager_until_;
+  dial_at_ = now + (is_call_eager_ ? eager_retry : jittered(connect_retry));
+  waits_for_path_ = true;
 }
 
 void Session::send_open(Connection& connection, const Link& link, Instant now) {

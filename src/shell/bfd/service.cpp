@@ -154,7 +154,8 @@ void Service::read_news() {
              mailbox->failed_at,
              mailbox->heartbeat,
              mailbox->silent_since,
-             {mailbox->alarm_time, mailbox->detection_time, mailbox->expiry_time}});
+             {mailbox->alarm_time, mailbox->detection_time, mailbox->expiry_time},
+             mailbox->has_first_packet.exchange(false)});
   }
 }
 
@@ -236,6 +237,7 @@ void Service::tell(const Change& change) {
     mailbox.failed_at = change.when;
     mailbox.failure = change.failure;
   }
+  if (change.is_first_packet) mailbox.has_first_packet = true;
   mailbox.has_news = true;
   eventfd_write(news_bell_.get(), 1);
 }

@@ -73,6 +73,7 @@ class Service {
     std::atomic<bool> wants_hail;
     std::atomic<bool> is_established;
     std::atomic<bool> has_news;
+    std::atomic<bool> has_first_packet;
     std::atomic<State> state{State::down};
     std::atomic<Heartbeat> heartbeat;
     std::atomic<Instant> silent_since{never};

@@ -129,13 +129,16 @@ void Speaker::restart(std::string_view name, Instant now) {
 
 void Speaker::report_all() {
   for (const Entry& entry : entries_) {
-    if (entry.forget_at != never) continue;
-    report_({.name = entry.peer.name,
-             .state = entry.session.state(),
-             .heartbeat = entry.reported,
-             .silent_since = entry.reported_silence,
-             .times = entry.reported_times});
+    if (entry.forget_at == never) report_(last_report(entry));
   }
+}
+
+Change Speaker::last_report(const Entry& entry) {
+  return {.name = entry.peer.name,
+          .state = entry.session.state(),
+          .heartbeat = entry.reported,
+          .silent_since = entry.reported_silence,
+          .times = entry.reported_times};
 }
 
 bool Speaker::is_any_up() const {
@@ -174,8 +177,12 @@ void Speaker::watch(std::string_view name) {
 void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant arrival) {
   const std::optional<Packet> packet = Packet::decode(bytes);
   Entry* entry = packet ? find(envelope, *packet) : nullptr;
-  if (entry == nullptr || !entry->is_running() || !is_at_own_port(envelope, entry->peer)) return;
+  if (entry == nullptr || !is_at_own_port(envelope, entry->peer)) return;
   if ((envelope.single_hop || entry->peer.ttl_security) && envelope.ttl != full_ttl) return;
+  if (!entry->is_running()) {
+    note_first_packet(*entry, arrival);
+    return;
+  }
   const State before = entry->session.state();
   // Makes differ on which sessions are multihop, so do as the neighbor does. But no packet from
   // afar touches a running single-hop session (RFC 5881 §5).
@@ -186,11 +193,20 @@ void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant arrival) {
       packet->state == State::down)
     return;
   if (before != State::up) {
-    entry->first_heard = std::min(entry->first_heard, arrival);
+    note_first_packet(*entry, arrival);
     if (!entry->is_hailed && arrival < entry->first_heard + entry->peer.head_start_of_bgp) return;
   }
   entry->session.receive(*packet, arrival);
   report_change(*entry, before, arrival);
+}
+
+void Speaker::note_first_packet(Entry& entry, Instant arrival) {
+  const bool is_first = entry.first_heard == never;
+  entry.first_heard = std::min(entry.first_heard, arrival);
+  if (!is_first || entry.is_hailed || entry.forget_at != never) return;
+  Change change = last_report(entry);
+  change.is_first_packet = true;
+  report_(change);
 }
 
 Instant Speaker::advance(Instant now) {

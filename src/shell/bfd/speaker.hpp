@@ -82,6 +82,7 @@ struct Change {
   Heartbeat heartbeat = Heartbeat::absent;
   Instant silent_since = never;
   BfdTimes times{};
+  bool is_first_packet = false;  // of the neighbor's, since BGP ended
 
   // Whether it must end a BGP session that began at `since`.
   [[nodiscard]] bool ends_session(Instant since) const;
@@ -160,6 +161,8 @@ class Speaker {
   std::uint32_t discriminator_for(const Peer& peer);
   void transmit(Entry& entry, Instant now);
   void report_change(Entry& entry, State before, Instant now);
+  void note_first_packet(Entry& entry, Instant arrival);
+  static Change last_report(const Entry& entry);
 
   std::minstd_rand random_;
   Send send_;

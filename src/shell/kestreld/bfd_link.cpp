@@ -282,6 +282,9 @@ void BfdLink::changed(const bfd::Change& change) {
   if (neighbor == nullptr) return;
   neighbor->set_bfd_state(to_string(change.state));
   neighbor->set_bfd_times(change.times);
+  // A neighbor that restarts is about to call, and only its own time says when it is ready.
+  if (change.is_first_packet && !neighbor->is_restarting())
+    neighbor->session().path_returned(Clock::now());
   // A session that was too slow to give a heartbeat still tells of a silence.
   if (change.failure == bfd::Failure::silence)
     neighbor->set_heartbeat(Heartbeat::missed, Clock::now());

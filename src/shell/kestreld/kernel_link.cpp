@@ -149,6 +149,7 @@ void KernelLink::configure(const Config& config, const kernel::RouteProtocols& e
       writer_.get(),
       kernel::Watcher::Events{
           .carrier_lost = [this](unsigned interface) { carrier_lost(interface); },
+          .carrier_found = [this](unsigned interface) { carrier_found(interface); },
           .addresses_changed =
               [this] {
                 renew_next_hops();
@@ -195,6 +196,14 @@ void KernelLink::carrier_lost(unsigned interface) {
   for (const auto& neighbor : router_.neighbors()) {
     if (!is_lost_with(interface, *neighbor)) continue;
     neighbor->session().path_failed(view_.name_of(interface) + " lost its carrier", router_.time());
+  }
+}
+
+void KernelLink::carrier_found(unsigned interface) {
+  router_.set_time(Clock::now());
+  for (const auto& neighbor : router_.neighbors()) {
+    if (!neighbor->is_established() && is_lost_with(interface, *neighbor))
+      neighbor->session().path_returned(router_.time());
   }
 }
 

@@ -55,6 +55,7 @@ class KernelLink : private NeighborObserver {
   void watch_gateways();
   void host_changed();
   void carrier_lost(unsigned interface);
+  void carrier_found(unsigned interface);
   [[nodiscard]] bool is_lost_with(unsigned interface, Neighbor& neighbor);
   void follow_sessions();
   void follow_session(Neighbor& neighbor, Connection& connection);

@@ -240,6 +240,8 @@ void Watcher::notice_link(const nlmsghdr& message) {
   must_find_contests_ = true;
   if (!(exists && link->carrier) && view_.has_carrier(link->index))
     events_.carrier_lost(link->index);
+  if (exists && link->carrier && !view_.has_carrier(link->index))
+    events_.carrier_found(link->index);
   if (fib_ && link->index == loopback_index) notice_ipv6_loss(link->index);  // it may lack ::1
   // Without a word, a link that comes up revives the paths of multipath routes. One that goes down
   // may take the last of them, and one that is deleted takes all.

@@ -24,6 +24,7 @@ class Watcher {
  public:
   struct Events {
     std::function<void(unsigned interface)> carrier_lost;  // the view still shows the link working
+    std::function<void(unsigned interface)> carrier_found;
     std::function<void()> addresses_changed;
     std::function<void()> ways_changed;  // a route or a rule did, of any table, a moment ago
     // The rest happen only while routes are followed.

@@ -36,6 +36,7 @@ struct Side {
                   heartbeat = change.heartbeat;
                   times = change.times;
                   alarms += heartbeat >= Heartbeat::missed ? 1 : 0;
+                  first_packets += change.is_first_packet ? 1 : 0;
                   if (change.failure == Failure::none) return;
                   failures.push_back(change.failure);
                   failed_at = now;
@@ -50,6 +51,7 @@ struct Side {
   Heartbeat heartbeat = Heartbeat::absent;
   BfdTimes times;
   int alarms = 0;
+  int first_packets = 0;
   std::vector<Sent> sent;
   std::deque<Sent> outbox;
   std::vector<Failure> failures;
@@ -123,6 +125,23 @@ TEST_F(TwoSpeakers, DetectionUsesTheNeighborsMultiplierAndTheSlowerInterval) {
   west.audible = false;
   run(5s);
   EXPECT_EQ(east.failed_at - last_heard, 2500ms);
+}
+
+TEST_F(TwoSpeakers, OnlyTheFirstPacketSinceBgpEndedIsReportedAsSuch) {
+  for (const bool is_optional : {false, true}) {
+    to_west.is_optional = is_optional;
+    start();
+    east.speaker.hail("west");
+    west.audible = false;
+    run(3s);
+    east.speaker.restart("west", now);
+    east.first_packets = 0;
+    run(3s);
+    EXPECT_EQ(east.first_packets, 0);
+    west.audible = true;
+    run(10s);
+    EXPECT_EQ(east.first_packets, 1);
+  }
 }
 
 TEST_F(TwoSpeakers, AWatchedSessionGoesOnButItsSuccessorWaitsForBgp) {
