@@ -26,6 +26,7 @@ foreach(first RANGE 1 60 20)
            COMMAND kestrel-sim campaign --liars --compare --first ${first} --seeds 20)
 endforeach()
 add_test(NAME sim_rests COMMAND kestrel-sim campaign --rests --seeds 50)
+add_test(NAME sim_quick_bfd COMMAND kestrel-sim campaign --quick-bfd --seeds 50)
 foreach(seed 1 2 3 4 322)
   add_test(NAME sim_reloads_${seed} COMMAND kestrel-sim campaign --reloads --first ${seed})
   add_test(NAME sim_reloads_route_server_${seed}

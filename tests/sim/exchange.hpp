@@ -64,6 +64,10 @@ class SimulatedExchange {
   void rest_bfd(RouterIndex one, RouterIndex other) {
     network_.cable(one, other).bfd->rests = true;
   }
+  // For good, as on a link that has earned it.
+  void quicken_bfd(RouterIndex one, RouterIndex other) {
+    network_.cable(one, other).bfd->is_quick = true;
+  }
   // Zero is a stuck reader; any other rate is no excuse for ending the session.
   void set_read_rate(RouterIndex reader, RouterIndex writer, std::size_t bytes_a_second);
   void kill(RouterIndex router) { crash(router, true); }

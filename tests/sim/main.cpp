@@ -24,6 +24,7 @@ struct CampaignOptions {
   bool has_reflected_meds = false;
   bool has_upgrades = false;
   bool has_rests = false;
+  bool has_quick_bfd = false;
   bool compares = false;
   bool is_narrated = false;
 };
@@ -47,6 +48,7 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
                             .has_reflected_meds = options.has_reflected_meds,
                             .has_upgrades = options.has_upgrades,
                             .has_rests = options.has_rests,
+                            .has_quick_bfd = options.has_quick_bfd,
                             .is_narrated = options.is_narrated,
                             .records_tables = options.compares};
   if (options.has_reloads) settings.weather = Weather::reloading;
@@ -66,12 +68,13 @@ int run_campaigns(const CampaignOptions& options) {
   Tally total;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
     replay_hint = fmt::format(
-        "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
+        "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
         options.has_storms ? " --storms" : "", options.has_overlaps ? " --overlaps" : "",
         options.has_reloads ? " --reloads" : "", options.has_features ? " --features" : "",
         options.has_route_server ? " --route-server" : "", options.has_liars ? " --liars" : "",
         options.has_reflected_meds ? " --meds" : "", options.has_upgrades ? " --upgrades" : "",
-        options.has_rests ? " --rests" : "", options.compares ? " --compare" : "", seed);
+        options.has_rests ? " --rests" : "", options.has_quick_bfd ? " --quick-bfd" : "",
+        options.compares ? " --compare" : "", seed);
     try {
       total += run_seed(Seed{seed}, options);
     } catch (const BrokenPromise& broken) {
@@ -133,6 +136,7 @@ int main(int argc, char** argv) try {
   campaign->add_flag("--meds", options.has_reflected_meds, "send MEDs to members with reflectors");
   campaign->add_flag("--overlaps", options.has_overlaps, "let many origins' catalogs overlap")
       ->excludes("--storms", "--reloads");
+  campaign->add_flag("--quick-bfd", options.has_quick_bfd, "BFD is quick wherever it does not rest");
   campaign->add_flag("--rests", options.has_rests, "BFD rests on half of the links");
   campaign->add_flag("--upgrades", options.has_upgrades,
                      "upgrade routers in the middle of their work");

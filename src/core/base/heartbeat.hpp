@@ -14,6 +14,11 @@ enum class Heartbeat : std::uint8_t {
   missed_at_rest,  // the same, while an end lacks processor time and has slowed it down
 };
 
+// The pace that a link between Kestrels can earn. No setting has this value, so it also tells the
+// neighbor that no operator has chosen it.
+inline constexpr std::chrono::microseconds quick_bfd_interval{19'900};
+inline constexpr Duration quick_bfd_alarm = 3 * quick_bfd_interval;
+
 // How long after the neighbor's last packet BFD acts, as negotiated.
 struct BfdTimes {
   Duration alarm = Milliseconds{300};      // the heartbeat is missed
@@ -22,6 +27,7 @@ struct BfdTimes {
 
   // It has slowed down from its usual times, and not from an operator's own.
   [[nodiscard]] bool is_at_rest() const { return expiry > detection && alarm == Seconds{1}; }
+  [[nodiscard]] bool is_quick() const { return alarm == quick_bfd_alarm; }
   bool operator==(const BfdTimes&) const = default;
 };
 

@@ -10,6 +10,8 @@ namespace {
 // How long to wait for an acknowledgement, besides three round trips. journal/suspect-links.md has
 // the odds of a false suspicion.
 constexpr Duration patience_when_alarmed = Milliseconds{160};
+// Quick BFD raises its alarm sooner, and no shorter stall may pass for a cut because of that.
+constexpr Duration patience_when_quick = Milliseconds{250};
 constexpr Duration patience_without_bfd = Milliseconds{650};
 // A starved host stalls, and fills a path's queues, before a quiet session's TCP learns of it.
 constexpr Duration longest_stall_at_rest = Seconds{1};
@@ -50,6 +52,13 @@ constexpr Duration longest_ack_delay = Milliseconds{500};  // RFC 1122 §4.2.3.2
 constexpr Duration memory_of_an_outage = Seconds{60};
 // It was right to withdraw in a longer outage, so neither it nor those before it count as flapping.
 constexpr Duration longest_blip = Milliseconds{4500};
+
+// The two ends notice a cut at about the same time, so an older report is of another outage.
+constexpr Duration longest_lead_of_a_witness = Milliseconds{300};
+
+Duration time_for_one_probe(const ConnectionHealth& health) {
+  return health.round_trip * 5 / 4 + Milliseconds{10};
+}
 
 // How long neither BFD nor TCP must be heard before routes without a backup are withdrawn. Another
 // make runs BFD only at its operator's word, so its times are that operator's own.
@@ -94,6 +103,26 @@ void LinkJudge::note_other_way(Instant now) {
   due_ = now;
 }
 
+// A late report may have waited out the cut in the neighbor's TCP, and then marks its end.
+void LinkJudge::note_witness(bool is_multihomed_customer, Instant now) {
+  if (outage_ && now - outage_->began >= usual_bfd_detection_time) return;
+  witness_ = Witness{now, is_multihomed_customer};
+  if (outage_) due_ = now;
+}
+
+// If all links had stalled, the report arrives just ahead of the answer to our probes.
+Instant LinkJudge::witnessed_at(const ConnectionHealth& health) const {
+  if (!witness_ || !outage_ || outage_->is_ahead_of_bfd ||
+      witness_->at < outage_->began - longest_lead_of_a_witness)
+    return never;
+  return std::max(witness_->at, outage_->began) + time_for_one_probe(health);
+}
+
+bool LinkJudge::may_hurry(const ConnectionHealth& health) const {
+  return ack_wait_->is_quick && !ack_wait_->is_queued &&
+         allowance_for_congestion(health) == Duration{};
+}
+
 // After a relapse, the wait also has to show that the link will last.
 void LinkJudge::confirm_return(Instant now) {
   if (!is_on_probation()) return;
@@ -124,7 +153,8 @@ bool LinkJudge::look(const ConnectionHealth& health, const Circumstances& circum
     ack_wait_ = AckWait{.began = now,
                         .looked_at = now,
                         .is_queued = health.is_send_limited,
-                        .follows_false_alarm = now < false_alarm_until_};
+                        .follows_false_alarm = now < false_alarm_until_,
+                        .is_quick = heartbeat_ == Heartbeat::missed && circumstances.bfd.is_quick()};
   }
   weigh_accusation(health);
   if (is_given_up) follow_later_outage(health, now);
@@ -155,7 +185,11 @@ void LinkJudge::go_on_waiting(const ConnectionHealth& health, Instant now) {
   // If we were paused, so may the neighbor's host have been. One long gap is not enough.
   const Duration limit = patience(health);
   ack_wait_->waited += std::min(now - std::exchange(ack_wait_->looked_at, now), limit / 2);
-  if (ack_wait_->waited >= limit && !is_about_to_be_quiet(health, now)) {
+  const bool is_probe_overdue =
+      may_hurry(health) && ack_wait_->waited >= time_for_one_probe(health);
+  if (is_probe_overdue && !std::exchange(ack_wait_->is_reported, true)) has_early_report_ = true;
+  if ((is_probe_overdue && now >= witnessed_at(health)) ||
+      (ack_wait_->waited >= limit && !is_about_to_be_quiet(health, now))) {
     unanswered_since_ = ack_wait_->began;
     suspect(now);
   }
@@ -210,9 +244,11 @@ void LinkJudge::weigh_outage(const ConnectionHealth& health, const Circumstances
   const bool has_bytes_arrived = health.silence < length;
   const bool is_quiet = health.silence >= (has_bytes_arrived ? quiet_after_bytes : quiet_of_a_cut);
   if (outage_->is_cut) {
-    if (!is_quiet) outage_.reset();
+    if (!is_quiet && !outage_->is_cut_on_its_word) outage_.reset();
     return;
   }
+  outage_->is_cut_on_its_word = outage_->is_proven && now >= witnessed_at(health) &&
+                                witness_->is_multihomed_customer && !circumstances.is_another_make;
   const Duration before_alarm = outage_->is_ahead_of_bfd ? Duration{} : circumstances.bfd.alarm;
   const Duration silence = std::min(health.silence, before_alarm + length);
   outage_->long_enough_at = now - silence + silence_of_a_cut(health, circumstances);
@@ -221,6 +257,7 @@ void LinkJudge::weigh_outage(const ConnectionHealth& health, const Circumstances
       circumstances.is_another_make && length < longest_ack_delay + 3 * health.round_trip;
   outage_->is_cut = outage_->is_proven && outage_->culprit == Culprit::link && is_quiet &&
                     now >= outage_->long_enough_at && !may_be_delayed && !outage_->is_spared;
+  outage_->is_cut |= outage_->is_cut_on_its_word;
   was_withdrawn_ |= outage_->is_cut;
 }
 
@@ -232,6 +269,7 @@ const char* LinkJudge::reason() const {
 
 Duration LinkJudge::patience(const ConnectionHealth& health) const {
   Duration base = is_alarmed_ ? patience_when_alarmed : patience_without_bfd;
+  if (ack_wait_ && ack_wait_->is_quick) base = patience_when_quick;
   // While BFD is heard, only an accusation raises an alarm, and only at rest.
   if (heartbeat_ == Heartbeat::missed_at_rest || (is_alarmed_ && heartbeat_ == Heartbeat::heard))
     base += longest_stall_at_rest;
@@ -278,7 +316,7 @@ void LinkJudge::note_delivery(const ConnectionHealth& health, Instant now) {
 void LinkJudge::end_alarm(Instant now) {
   if (std::exchange(is_alarmed_, false)) false_alarm_until_ = now + memory_of_a_false_alarm;
   ack_wait_.reset();
-  outage_.reset();
+  if (std::exchange(outage_, {})) witness_.reset();
 }
 
 void LinkJudge::answered(const ConnectionHealth& health, Instant now) {
@@ -339,7 +377,11 @@ void LinkJudge::schedule(const ConnectionHealth& health, Instant now) {
   if (wants_keepalives() && health.is_send_limited && !health.is_awaiting_ack)
     due_ = std::min(due_, now + alarm_interval);
   if (outage_ && outage_->long_enough_at > now) due_ = std::min(due_, outage_->long_enough_at);
+  if (const Instant at = witnessed_at(health); at > now) due_ = std::min(due_, at);
   if (!ack_wait_) return;
+  if (const Duration rest = time_for_one_probe(health) - ack_wait_->waited;
+      ack_wait_->is_quick && rest > Duration{})
+    due_ = std::min(due_, now + rest);
   const Duration limit = patience(health);
   const Duration left =
       ack_wait_->waited < limit ? limit - ack_wait_->waited : quiet_of_a_cut - health.silence;

@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 #include <optional>
+#include <utility>
 
 #include "core/base/heartbeat.hpp"
 #include "core/session/host.hpp"
@@ -38,6 +39,9 @@ struct Circumstances {
 // A suspect link is only avoided, which is nearly free. It takes more to call it *cut*, since that
 // withdraws the prefixes that have no other way. A flapping link is spared that, unless it leads
 // to a customer that has shown another way: others keep their backups unused until we withdraw.
+//
+// All those waits are there to tell a cut from a stalled host. A neighbor that reports the loss
+// itself is not stalled, so it is a *witness*, and one more unanswered probe then settles it.
 class LinkJudge {
  public:
   void set_heartbeat(Heartbeat heartbeat, Instant now);
@@ -47,6 +51,10 @@ class LinkJudge {
   void accuse(Instant now);
   // The customer has told us, by way of others, that it has another provider.
   void note_other_way(Instant now);
+  // The neighbor's AS has reported the loss of a link to ours.
+  void note_witness(bool is_multihomed_customer, Instant now);
+  // Once for an alarm on a quick link, when the neighbor should be given a witness in turn.
+  [[nodiscard]] bool take_early_report() { return std::exchange(has_early_report_, false); }
   // The neighbor has said, since the link answered again, that it owes us nothing more.
   void confirm_return(Instant now);
   [[nodiscard]] bool wants_look(Instant now) const { return now >= due_; }
@@ -100,6 +108,8 @@ class LinkJudge {
     bool is_queued = false;  // behind others, so that probes cannot leave
     bool follows_false_alarm = false;
     bool is_accused = false;
+    bool is_quick = false;     // as BFD was when it raised the alarm
+    bool is_reported = false;  // early
 
     void carry(auto& archive) {
       archive("began", began);
@@ -107,6 +117,7 @@ class LinkJudge {
       archive("waited", waited);
       archive("queued", is_queued);
       archive("follows false alarm", follows_false_alarm);
+      archive("quick?", is_quick);
     }
   };
 
@@ -119,6 +130,7 @@ class LinkJudge {
     bool is_third = false;         // in a minute, and we have yet to ask whether it is to be spared
     bool is_spared = false;        // it flaps, and no other way is known
     bool is_cut = false;
+    bool is_cut_on_its_word = false;  // of a customer with another provider
     Instant long_enough_at = never;  // for a cut, if the silence lasts
 
     void carry(auto& archive) {
@@ -127,6 +139,14 @@ class LinkJudge {
     }
   };
 
+  struct Witness {
+    Instant at;
+    bool is_multihomed_customer = false;
+  };
+
+  // When the witness's word counts, unless the link answers first. `never` without one.
+  [[nodiscard]] Instant witnessed_at(const ConnectionHealth& health) const;
+  [[nodiscard]] bool may_hurry(const ConnectionHealth& health) const;
   [[nodiscard]] bool is_about_to_be_quiet(const ConnectionHealth& health, Instant now) const;
   void weigh_outage(const ConnectionHealth& health, const Circumstances& circumstances,
                     Instant now);
@@ -156,6 +176,8 @@ class LinkJudge {
   Instant alarm_at_ = never;
   Instant false_alarm_until_;
   bool has_new_accusation_ = false;
+  bool has_early_report_ = false;
+  std::optional<Witness> witness_;
   std::optional<AckWait> ack_wait_;
   std::optional<Outage> outage_;
   std::array<std::optional<Instant>, 2> earlier_outages_;  // the latest first

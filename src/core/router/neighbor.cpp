@@ -300,6 +300,7 @@ void Neighbor::look_at_link(Connection& connection, Instant now) {
   const ConnectionHealth health = parts_.host.health(connection.id);
   const bool was_on_probation = judge_.is_on_probation();
   if (judge_.look(health, around, now)) connection.probe();
+  if (judge_.take_early_report()) report_loss(now);
   if (judge_.is_on_probation() && !was_on_probation && connection.agreement.catalogs)
     send_sync(connection, now);
   if (judge_.unanswered_since() == last_outage) return;

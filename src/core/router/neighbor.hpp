@@ -159,6 +159,8 @@ class Neighbor : private SessionListener {
   void set_bfd_times(BfdTimes times) { bfd_times_ = times; }
   // Of some other link. The neighbor has not told us of it.
   void follow_loss(Loss loss, Instant now);
+  // Of any link, whoever has told us of it.
+  void hear_witness(const Loss& loss, Instant now);
   [[nodiscard]] bool is_working_provider_besides(Asn lost) const;
 
   // For a handover: the session has taken a connection over.

@@ -14,6 +14,14 @@ bool Neighbor::is_working_provider_besides(Asn lost) const {
          is_established() && !is_suspect();
 }
 
+void Neighbor::hear_witness(const Loss& loss, Instant now) {
+  const Asn own = parts_.settings.config->asn;
+  if (!is_established() || loss.reporter != asn() || loss.lost != own || asn() == own) return;
+  judge_.note_witness(
+      loss.has_other_provider && config_.session.relationship == Relationship::customer, now);
+  if (judge_.wants_look(now)) timers_changed();
+}
+
 // A resting BFD takes seconds to miss a packet, and TCP's silence can be counted meanwhile. A link
 // that may well have failed with the lost one does not wait for BFD at all.
 void Neighbor::follow_loss(Loss loss, Instant now) {

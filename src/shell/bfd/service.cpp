@@ -172,6 +172,7 @@ void Service::run() {
     const Instant now = Clock::now();
     nap = next_nap(nap, setup_->sockets.drain(deliver, std::exchange(last_drain, now)));
     speaker_.set_resting(is_resting_);
+    speaker_.set_time_to_spare(has_time_to_spare_);
     speaker_.set_ports_ours_at(ports_ours_at_);
     const Instant deadline = speaker_.advance(now);
     // Well within the tenth of an interval that sending leaves to spare.

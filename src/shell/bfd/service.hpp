@@ -62,6 +62,7 @@ class Service {
   void watch_restart(std::string_view name);
   // Slows the sessions that nobody asked for, from their next packet on.
   void set_resting(bool is_resting) { is_resting_ = is_resting; }
+  void set_time_to_spare(bool has_some) { has_time_to_spare_ = has_some; }
   // Says that sockets() had no rival at that time. Until then, a silence may be a rival's doing.
   void set_ports_ours_at(Instant when) { ports_ours_at_ = when; }
 
@@ -104,6 +105,7 @@ class Service {
   Speaker::Report report_;
   std::shared_ptr<const Setup> latest_ = std::make_shared<Setup>();
   std::atomic<bool> is_resting_ = false;
+  std::atomic<bool> has_time_to_spare_ = false;
   std::atomic<bool> has_owner_ = false;
   std::atomic<Instant> ports_ours_at_;
   FileDescriptor news_bell_;

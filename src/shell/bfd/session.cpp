@@ -14,6 +14,11 @@ constexpr Duration longest_wait_for_port_check = Seconds{3};
 // a Kestrel without catalogs looks like any other make.
 constexpr Microseconds required_at_rest = Milliseconds{999};
 
+// A longer gap is an outage, after which the link may well be cut for good.
+constexpr Duration longest_stall = Milliseconds{300};
+// A neighbor repeats its Poll for a round trip, which may last many quick intervals.
+constexpr int finals_for_a_quick_pace = 20;
+
 Microseconds chosen_transmit(const Packet& packet) {
   const bool rests =
       packet.desired_transmit == slow_interval && packet.required_receive == required_at_rest;
@@ -31,7 +36,15 @@ void Session::receive(const Packet& packet, Instant arrival) {
   // A Poll that brings a new interval does not say that the neighbor misses our packets, until it
   // is repeated after two answers. One may have crossed it.
   if (!packet.poll && !packet.final) finals_for_new_pace_ = 0;
-  if (packet.desired_transmit != remote_.desired_transmit) finals_for_new_pace_ = 2;
+  if (packet.desired_transmit != remote_.desired_transmit) {
+    const bool both_are_quick =
+        packet.desired_transmit == quick_bfd_interval && interval_ == quick_bfd_interval;
+    finals_for_new_pace_ = both_are_quick ? finals_for_a_quick_pace : 2;
+  }
+  if (state_ != State::up) calm_.note_start(arrival);
+  if (const Duration gap = arrival - last_heard_;
+      is_quick() && gap > quick_bfd_alarm && gap < longest_stall)
+    calm_.note_stall(arrival);
   unheard_ = packet.poll && finals_for_new_pace_ == 0 ? unheard_ + 1 : 0;
   remote_ = packet;
   if (packet.final) {
@@ -41,7 +54,7 @@ void Session::receive(const Packet& packet, Instant arrival) {
   if (packet.poll) owes_final_ = true;
   last_heard_ = arrival;
   has_fallen_silent_ = false;
-  overdue_at_ = arrival + receive_interval();
+  overdue_at_ = arrival + (is_quick() ? quick_bfd_alarm : receive_interval());
   missed_ = 0;
   silent_at_ = arrival + packet.multiplier * receive_interval();
   stall_forgiven_ = false;
@@ -53,6 +66,7 @@ void Session::receive(const Packet& packet, Instant arrival) {
   times_.alarm = is_too_slow()
                      ? times_.expiry
                      : std::min(timing_.misses_for_alarm, packet.multiplier) * receive_interval();
+  if (is_quick()) times_ = {.alarm = quick_bfd_alarm, .detection = times_.expiry};
 }
 
 // RFC 5880 §6.8.6.
@@ -122,11 +136,21 @@ void Session::enter(State state, Diagnostic diagnostic) {
 void Session::change_pace() {
   if (polling_) return;
   const bool is_new = std::exchange(timing_, wanted_timing_) != wanted_timing_;
-  interval_ =
-      std::max<Microseconds>(timing_.interval, wants_rest_ ? slow_interval : Microseconds{});
+  interval_ = wanted_interval();
   if (state_ != State::up) agreed_interval_ = interval_;
   // §6.6: in demand mode a new multiplier needs one too, as no later packet would repeat it.
   polling_ = interval_ != agreed_interval_ || (is_new && remote_.demand);
+}
+
+// The slower end sets the pace, so ours is only an offer. A neighbor with other times than the usual
+// ones gets none, since it would shorten the time in which we take that neighbor for silent.
+Microseconds Session::wanted_interval() const {
+  if (wants_rest_) return std::max<Microseconds>(timing_.interval, slow_interval);
+  const Microseconds theirs = remote_.desired_transmit;
+  const bool is_usual = theirs == remote_.required_receive &&
+                        (theirs == timing_.interval || theirs == quick_bfd_interval);
+  const bool is_earned = may_be_quick_ && state_ == State::up && calm_.holds(last_sent_);
+  return is_usual && is_earned ? quick_bfd_interval : timing_.interval;
 }
 
 std::optional<Packet> Session::poll_transmit(Instant now) {
@@ -146,6 +170,7 @@ std::optional<Packet> Session::poll_transmit(Instant now) {
 }
 
 Instant Session::next_silence_check() const {
+  if (is_quick()) return std::min(overdue_at_, silent_at_);
   const Duration slack = receive_interval() < slow_interval ? overdue_slack : slow_interval;
   return overdue_at_ == never ? silent_at_ : std::min(overdue_at_ + slack, silent_at_);
 }
@@ -189,7 +214,7 @@ Packet Session::describe() const {
   const auto least_multiplier = static_cast<std::uint8_t>(std::min<std::int64_t>(
       (least_time + transmit_interval() - Microseconds{1}) / transmit_interval(), UINT8_MAX));
   const bool rests_from_usual_times =
-      interval_ != timing_.interval && timing_.misses_for_alarm == 1;
+      interval_ > timing_.interval && timing_.misses_for_alarm == 1;
   return {.diagnostic = diagnostic_,
           .state = state_,
           .multiplier = std::max(timing_.multiplier, least_multiplier),

@@ -5,6 +5,7 @@
 
 #include "core/base/heartbeat.hpp"
 #include "core/base/time.hpp"
+#include "shell/bfd/calm.hpp"
 #include "shell/bfd/packet.hpp"
 
 namespace kestrel::bfd {
@@ -41,6 +42,10 @@ class Session {
   void hail() { has_news_ |= state_ != State::up; }
   // Slows both directions to a packet a second, or ends that.
   void set_resting(bool is_resting) { wants_rest_ = is_resting; }
+  // Lets both directions go to the quick interval, for as long as the neighbor allows it too and
+  // nothing stalls.
+  void allow_quick(bool is_allowed) { may_be_quick_ = is_allowed; }
+  void note_stall(Instant now) { calm_.note_stall(now); }
   // Tells the neighbor that we stop on purpose, so that it keeps its BGP session.
   void shut_down();
 
@@ -101,6 +106,8 @@ class Session {
   void follow(State remote);
   void enter(State state, Diagnostic diagnostic);
   void change_pace();
+  [[nodiscard]] Microseconds wanted_interval() const;
+  [[nodiscard]] bool is_quick() const { return receive_interval() == quick_bfd_interval; }
   [[nodiscard]] bool is_too_slow() const;  // to give a heartbeat
   [[nodiscard]] Microseconds desired_transmit() const;
   [[nodiscard]] Microseconds transmit_interval() const;
@@ -126,6 +133,8 @@ class Session {
   std::int64_t unheard_ = 0;     // and of ours, as its Polls say
   bool has_fallen_silent_ = false;
   bool wants_rest_ = false;
+  bool may_be_quick_ = false;
+  Calm calm_;
   bool has_news_ = true;
   bool polling_ = false;
   bool owes_final_ = false;

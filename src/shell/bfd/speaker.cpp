@@ -14,6 +14,9 @@ constexpr Seconds farewell_time{3};
 // A packet that went missing in our upgrade may be the one in which the neighbor excused its own.
 constexpr Seconds longest_excuse{3};
 
+// With any more, a neighbor at the quick pace would miss our packets.
+constexpr Duration longest_lateness = 2 * quick_bfd_interval;
+
 bool sent_by(const Envelope& envelope, const Peer& peer) {
   return envelope.source.address == peer.address &&
          (peer.port == 0 || envelope.source.port == peer.port) &&
@@ -214,8 +217,10 @@ Instant Speaker::advance(Instant now) {
     index_entries();
   }
   const bool is_time_to_send = now >= next_transmission();
+  const bool has_stalled = now - longest_lateness > next_advance_;
   Instant next_check = never;
   for (Entry& entry : entries_) {
+    if (has_stalled) entry.session.note_stall(now);
     const State before = entry.session.state();
     entry.session.check_silence(now, entry.peer.is_optional ? ports_ours_at_ : never);
     // The neighbor may no longer be where it was when we took up its kind of session.
@@ -226,7 +231,9 @@ Instant Speaker::advance(Instant now) {
     report_change(entry, before, now);
     next_check = std::min(next_check, entry.session.next_silence_check());
   }
-  return std::min(next_check, next_transmission());
+  const Instant next = std::min(next_check, next_transmission());
+  next_advance_ = std::max(next, now);
+  return next;
 }
 
 Instant Speaker::next_transmission() const {
@@ -275,6 +282,7 @@ std::uint32_t Speaker::discriminator_for(const Peer& peer) {
 void Speaker::transmit(Entry& entry, Instant now) {
   if (!entry.is_running()) return;
   entry.session.set_resting(is_resting_ && entry.peer.is_optional);
+  entry.session.allow_quick(has_time_to_spare_ && entry.peer.may_be_quick);
   while (const std::optional<Packet> packet = entry.session.poll_transmit(now)) {
     send_(entry.peer, entry.destination_port(), *packet);
     jitter_ = std::uniform_real_distribution{0.7, 1.0}(random_);  // late, for fewer packets

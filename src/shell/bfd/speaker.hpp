@@ -30,6 +30,7 @@ struct Peer {
   Timing timing;
   // Nobody asked for it. It is silent unless its BGP session is up, and yields its ports to others.
   bool is_optional = false;
+  bool may_be_quick = false;  // see Session::allow_quick()
   // The neighbor would end BGP if we stopped, so it keeps its own packets beside another daemon.
   bool must_stay = false;
   // How long its packets go unanswered while BGP is not up, so that BGP comes up first if it can.
@@ -109,6 +110,8 @@ class Speaker {
   void report_all();
   // While set, the sessions that nobody asked for run slowly.
   void set_resting(bool is_resting) { is_resting_ = is_resting; }
+  // Only while set do sessions run quickly.
+  void set_time_to_spare(bool has_some) { has_time_to_spare_ = has_some; }
   // When no other daemon was last seen on the ports that optional peers yield.
   void set_ports_ours_at(Instant when) { ports_ours_at_ = when; }
   [[nodiscard]] bool is_any_up() const;
@@ -171,7 +174,9 @@ class Speaker {
   boost::unordered_flat_map<std::uint32_t, std::size_t> by_discriminator_;
   Instant ports_ours_at_ = never;
   double jitter_ = 0;
+  Instant next_advance_ = never;
   bool is_resting_ = false;
+  bool has_time_to_spare_ = false;
 };
 
 }  // namespace kestrel::bfd

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "core/router/bfd_use.hpp"
+#include "shell/io/crowding.hpp"
 #include "shell/io/descriptor_limit.hpp"
 #include "shell/io/log.hpp"
 #include "shell/io/main_thread.hpp"
@@ -23,6 +24,9 @@ constexpr Duration wait_for_descriptors = Seconds{2};  // for descriptors that w
 // FRR makes its BFD session anew as BGP comes up, and ends BGP if the old one was up. Other routers
 // may wait for BFD, so this is only two redials.
 constexpr Seconds head_start_of_bgp{4};
+// Quick BFD then takes a few hundredths of a core at most (journal/quick-bfd.md).
+constexpr std::size_t most_sessions_for_quick = 32;
+constexpr int most_daemons_on_a_core_for_quick = 8;
 constexpr const char* unavailable = "unavailable";
 
 bfd::Timing timing_for(const NeighborConfig& neighbor) {
@@ -36,6 +40,15 @@ bfd::Timing timing_for(const NeighborConfig& neighbor) {
   // The neighbor may end its session by BFD, so the haste must not make it do that sooner.
   timing.least_detection_time = asked_for.interval * asked_for.multiplier;
   return timing;
+}
+
+// Only where the neighbor's report of a loss can name the link, and there is one to be cut.
+bool gains_by_quick_bfd(const NeighborConfig& neighbor) {
+  const Relationship relationship = neighbor.session.relationship;
+  return neighbor.bfd != BfdUse::on && timing_for(neighbor).misses_for_alarm == 1 &&
+         !neighbor.session.address.is_loopback() && relationship != Relationship::internal &&
+         relationship != Relationship::route_server &&
+         relationship != Relationship::route_server_client;
 }
 
 // The wildcard, unless we listen on just one address of the family.
@@ -223,8 +236,20 @@ void BfdLink::do_without(Neighbor& neighbor, const Refusals& refusals) {
 void BfdLink::patrol() {
   starvation_.sample(main_thread_waited(), stolen_time(), Clock::now());
   service_->set_resting(starvation_.is_starved());
+  service_->set_time_to_spare(has_time_to_spare());
   patrol_timer_.set(starvation_.next_sample());
   look_for_rival();
+}
+
+bool BfdLink::has_time_to_spare() {
+  if (running_.size() > most_sessions_for_quick ||
+      std::ranges::none_of(running_ | std::views::values, &bfd::Peer::may_be_quick))
+    return false;
+  if (const Instant now = Clock::now(); now >= next_census_) {
+    is_crowded_ = has_more_namesakes_on_a_core_than(most_daemons_on_a_core_for_quick);
+    next_census_ = now + (is_crowded_ ? Seconds{600} : Seconds{60});
+  }
+  return !is_crowded_;
 }
 
 void BfdLink::look_for_rival() {
@@ -267,6 +292,7 @@ bfd::Peer BfdLink::peer_for(const Neighbor& neighbor) const {
           .ttl_security = session.ttl_security,
           .timing = timing_for(config),
           .is_optional = config.bfd != BfdUse::on,
+          .may_be_quick = gains_by_quick_bfd(config),
           .must_stay = depends_on_bfd(neighbor),
           .head_start_of_bgp = head_start_of_bgp,
           .lasting_discriminator = may_outlive_us(config) ? std::optional{lasting_discriminator(

@@ -45,6 +45,7 @@ class BfdLink : private NeighborObserver {
   Refusals run(const std::vector<bfd::Peer>& peers);
   static void do_without(Neighbor& neighbor, const Refusals& refusals);
   void patrol();
+  [[nodiscard]] bool has_time_to_spare();
   void look_for_rival();
   void send_farewells();
   void changed(const bfd::Change& change);
@@ -69,6 +70,8 @@ class BfdLink : private NeighborObserver {
   bool is_configure_due_ = false;
   bool outlasts_sessions_ = false;
   bfd::Starvation starvation_{Clock::now()};
+  bool is_crowded_ = true;                           // by other daemons, for all we know
+  Instant next_census_ = Clock::now() + Seconds{3};  // by when those that start with us are there
   bfd::RivalLookout lookout_;
   EventLoop::Timer patrol_timer_{loop_, [this] { patrol(); }};
 };

@@ -20,6 +20,7 @@ class Campaign {
     if (settings_.has_liars) choose_liars();
     for (const auto& [one, other] : layout_.links) {
       if (settings_.has_rests && dice_.one_in(2)) net_.rest_bfd(one, other);
+      if (settings_.has_quick_bfd) net_.quicken_bfd(one, other);
     }
     if (settings_.has_upgrades) upgrade_soon();
     if (settings_.weather == Weather::ordinary) strike_in_turn();

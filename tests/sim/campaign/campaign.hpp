@@ -17,6 +17,7 @@ struct CampaignSettings {
   bool has_reflected_meds = false;
   bool has_upgrades = false;
   bool has_rests = false;  // of BFD
+  bool has_quick_bfd = false;
   bool is_narrated = false;
   bool records_tables = false;
 };

@@ -11,6 +11,7 @@ constexpr Duration detection_without = Seconds{2};
 constexpr Duration detection_at_rest = Milliseconds{3400};
 constexpr Duration memory_of_flapping = Seconds{60};
 constexpr Duration longest_probation = Seconds{16};
+constexpr Duration shortest_distant_cut = Milliseconds{500};  // 0.9 s, less BFD's last interval
 constexpr Duration time_to_resend = Milliseconds{400};
 
 // Of round trips and turns: for TCP to answer, and for the router to look several times.
@@ -57,6 +58,15 @@ void Monitor::check_grounds_for_cut(const LiveSession& session) const {
   if ((bfd.heartbeat == Heartbeat::heard && !bfd.rests) || bfd.heard_from == never ||
       session.plan->relationship == Relationship::route_server) {
     fail(fmt::format("takes its link to r{} for cut without grounds", session.plan->who.index));
+  }
+  // Only a customer's own report may shorten the wait on a distant link.
+  const Cable& cable = *session.socket->cable;
+  const Instant broken_since = session.socket->broken_since();
+  if (session.plan->relationship != Relationship::customer && broken_since != never &&
+      2 * cable.traits.delay >= Milliseconds{1} && bfd.was_heard_at(broken_since) &&
+      broken_since - bfd.heard_from > Seconds{2} &&
+      witness_.world.now() - broken_since < shortest_distant_cut) {
+    fail(fmt::format("takes its link to r{} for cut too soon", session.plan->who.index));
   }
 }
 

@@ -23,13 +23,17 @@ inline void set_bfd_passing(World& world, Cable& cable, bool passes,
   ++bfd.epoch;
   bfd.heard_until = std::min(bfd.heard_until, world.now());
   const bool is_down = bfd.heartbeat == Heartbeat::absent;
+  const Duration pace = bfd.is_quick ? quick_bfd_interval : interval;
   const Duration next =
-      cable.traits.delay + world.timing.up_to(is_down || bfd.rests ? Seconds{1} : interval);
+      cable.traits.delay + world.timing.up_to(is_down || bfd.rests ? Seconds{1} : pace);
   if (passes) {
     later(next, Heartbeat::heard);
   } else if (!is_down && bfd.rests) {  // it looks only when it wakes to send
     later(next + Seconds{1}, Heartbeat::missed_at_rest);
     later(next + Seconds{2}, Heartbeat::absent);
+  } else if (!is_down && bfd.is_quick) {
+    later(next + 2 * pace, Heartbeat::missed);
+    later(next + 3 * interval - pace, Heartbeat::absent);
   } else if (!is_down) {
     later(next, Heartbeat::missed);
     later(next + 2 * interval, Heartbeat::absent);

@@ -199,6 +199,8 @@ void Node::report_heartbeats() {
     if (bfd.rests) {
       neighbor->set_bfd_state(bfd.heartbeat == Heartbeat::absent ? "down" : "up");
       neighbor->set_bfd_times({.alarm = Seconds{1}, .expiry = Seconds{3}});
+    } else if (bfd.is_quick) {
+      neighbor->set_bfd_times({.alarm = quick_bfd_alarm});
     }
     // The daemon's BFD reports each failure, even of a spell that the router was too late to see.
     if (bfd.heartbeat == Heartbeat::absent && bfd.heard_from != never &&

@@ -144,6 +144,92 @@ TEST_F(TwoSpeakers, OnlyTheFirstPacketSinceBgpEndedIsReportedAsSuch) {
   }
 }
 
+class QuickSpeakers : public TwoSpeakers {
+ public:
+  QuickSpeakers() {
+    for (Peer* peer : {&to_west, &to_east}) {
+      peer->timing = {.interval = 170ms, .least_detection_time = 900ms};
+      peer->may_be_quick = true;
+    }
+    east.speaker.set_time_to_spare(true);
+    west.speaker.set_time_to_spare(true);
+  }
+  int quick_ends_after(Duration time) {
+    run(time);
+    return (east.times.is_quick() ? 1 : 0) + (west.times.is_quick() ? 1 : 0);
+  }
+  void silence_west_for(Duration time) {
+    west.audible = false;
+    run(time);
+    west.audible = true;
+  }
+};
+
+TEST_F(QuickSpeakers, StartSlowAndEarnTheirSpeedWithoutAnAlarm) {
+  start();
+  EXPECT_EQ(quick_ends_after(2s), 0);
+  EXPECT_EQ(quick_ends_after(3s), 2);
+  EXPECT_EQ(east.alarms + west.alarms, 0);
+}
+
+TEST_F(QuickSpeakers, BothLearnOfAOneWayCutSoonButGoDownNoSooner) {
+  start();
+  run(5s);
+  const Instant last_heard = west.sent.back().when;
+  silence_west_for(80ms);
+  EXPECT_EQ(east.heartbeat, Heartbeat::missed);
+  EXPECT_EQ(west.heartbeat, Heartbeat::missed);
+  silence_west_for(1s);
+  EXPECT_GE(east.failed_at - last_heard, 900ms);
+}
+
+TEST_F(QuickSpeakers, TwoLostPacketsRaiseNoAlarm) {
+  start();
+  run(5s);
+  west.audible_packets = west.sent.size();
+  while (west.sent.size() < west.audible_packets + 2) run(1ms);
+  west.audible_packets = SIZE_MAX;
+  EXPECT_EQ(quick_ends_after(1s), 2);
+  EXPECT_EQ(east.alarms + west.alarms, 0);
+}
+
+TEST_F(QuickSpeakers, FallBackAtTheFirstStallOfTheLinkButNotForAnOutage) {
+  start();
+  run(5s);
+  silence_west_for(500ms);
+  EXPECT_EQ(quick_ends_after(1s), 2);
+  silence_west_for(100ms);
+  EXPECT_EQ(quick_ends_after(400ms), 0);
+  EXPECT_EQ(quick_ends_after(28s), 0);
+  EXPECT_EQ(quick_ends_after(3s), 2);
+  EXPECT_THAT(east.failures, IsEmpty());
+}
+
+TEST_F(QuickSpeakers, NeverEarnItOnHostsThatStall) {
+  start();
+  for (int stall = 0; stall < 20; ++stall) {
+    now += 300ms;
+    EXPECT_EQ(quick_ends_after(2s), 0);
+  }
+}
+
+TEST_F(QuickSpeakers, SendNoMoreThanBeforeIfOneEndHasNoTimeToSpare) {
+  west.speaker.set_time_to_spare(false);
+  start();
+  EXPECT_EQ(quick_ends_after(10s), 0);
+  east.sent.clear();
+  run(10s);
+  EXPECT_LE(east.sent.size(), 10s / (170ms * 3 / 4));
+}
+
+TEST_F(QuickSpeakers, OfferNothingToANeighborWithTimesOfItsOwn) {
+  to_east.timing = {.interval = 20ms, .misses_for_alarm = 3};
+  to_east.may_be_quick = false;
+  start();
+  run(10s);
+  EXPECT_EQ(east.sent.back().packet.required_receive, 170ms);
+}
+
 TEST_F(TwoSpeakers, AWatchedSessionGoesOnButItsSuccessorWaitsForBgp) {
   to_west.head_start_of_bgp = 4s;
   start();

@@ -1,0 +1,38 @@
+#include "shell/io/crowding.hpp"
+
+#include <sched.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <string>
+
+namespace kestrel {
+namespace {
+
+std::string name_of_process(const std::filesystem::path& folder) {
+  std::string name;
+  std::getline(std::ifstream{folder / "comm"}, name);
+  return name;
+}
+
+}  // namespace
+
+bool has_more_namesakes_on_a_core_than(int most) {
+  cpu_set_t ours{};
+  if (sched_getaffinity(0, sizeof(ours), &ours) != 0) return false;
+  const std::string own_name = name_of_process("/proc/self");
+  int room = most * CPU_COUNT(&ours);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry{"/proc", error};
+       room >= 0 && entry != std::filesystem::directory_iterator{}; entry.increment(error)) {
+    const auto id = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
+    cpu_set_t shared{};
+    if (id == 0 || sched_getaffinity(id, sizeof(shared), &shared) != 0) continue;
+    CPU_AND(&shared, &shared, &ours);
+    if (CPU_COUNT(&shared) > 0 && name_of_process(entry->path()) == own_name) --room;
+  }
+  return room < 0;
+}
+
+}  // namespace kestrel
