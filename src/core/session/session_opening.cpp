@@ -13,9 +13,10 @@ namespace {
 using enum SessionState;
 
 constexpr Duration connect_retry = Seconds{2};
-// The first call after a path's return is often lost, as the far end's carrier comes a little later.
+// The first calls after a path's return are often lost. The far end's carrier may come later, and
+// an ARP request from during the cut fails all that wait for it within a second.
 constexpr Duration eager_retry = Milliseconds{250};
-constexpr Duration time_of_eagerness = Milliseconds{600};
+constexpr Duration time_of_eagerness = Milliseconds{1100};
 // Every so often an attempt gets longer, or a path with a round trip of seconds would never
 // connect. Linux repeats the SYN meanwhile.
 constexpr unsigned dials_to_a_patient_one = 7;

@@ -24,10 +24,10 @@ struct ReturningPath : testing::Test {
   ScriptedSession script{ScriptedSession::usual_config(), false};
 };
 
-TEST_F(ReturningPath, IsCalledAtOnceAndTwiceMore) {
+TEST_F(ReturningPath, IsCalledAtOnceAndOftenForASecond) {
   script.session.path_failed("no carrier", script.now);
   script.advance(100ms);
-  EXPECT_EQ(calls_after_a_sign(500ms), 3);
+  EXPECT_EQ(calls_after_a_sign(1s), 5);
   const std::size_t calls = script.lines.size();
   script.advance(1400ms);
   EXPECT_EQ(script.lines.size(), calls);
