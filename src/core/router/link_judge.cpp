@@ -56,8 +56,17 @@ constexpr Duration longest_blip = Milliseconds{4500};
 // The two ends notice a cut at about the same time, so an older report is of another outage.
 constexpr Duration longest_lead_of_a_witness = Milliseconds{300};
 
+constexpr Duration quick_look_interval = Milliseconds{20};
+constexpr Duration longest_quick_gap = Milliseconds{25};  // in a longer one, we were paused
+
 Duration time_for_one_probe(const ConnectionHealth& health) {
   return health.round_trip * 5 / 4 + Milliseconds{10};
+}
+
+// Linux delays an acknowledgement by 40 ms, or by a longer round trip. One look may have been late.
+Duration time_for_a_delayed_answer(const ConnectionHealth& health) {
+  return health.round_trip + std::max<Duration>(health.round_trip, Milliseconds{40}) +
+         longest_quick_gap;
 }
 
 // How long neither BFD nor TCP must be heard before routes without a backup are withdrawn. Another
@@ -119,7 +128,7 @@ Instant LinkJudge::witnessed_at(const ConnectionHealth& health) const {
 }
 
 bool LinkJudge::may_hurry(const ConnectionHealth& health) const {
-  return ack_wait_->is_quick && !ack_wait_->is_queued &&
+  return ack_wait_->is_quick && !ack_wait_->is_queued && !ack_wait_->follows_false_alarm &&
          allowance_for_congestion(health) == Duration{};
 }
 
@@ -184,12 +193,14 @@ bool LinkJudge::has_tcp_shown_a_cut(const ConnectionHealth& health) const {
 void LinkJudge::go_on_waiting(const ConnectionHealth& health, Instant now) {
   // If we were paused, so may the neighbor's host have been. One long gap is not enough.
   const Duration limit = patience(health);
-  ack_wait_->waited += std::min(now - std::exchange(ack_wait_->looked_at, now), limit / 2);
-  const bool is_probe_overdue =
-      may_hurry(health) && ack_wait_->waited >= time_for_one_probe(health);
-  if (is_probe_overdue && !std::exchange(ack_wait_->is_reported, true)) has_early_report_ = true;
-  if ((is_probe_overdue && now >= witnessed_at(health)) ||
-      (ack_wait_->waited >= limit && !is_about_to_be_quiet(health, now))) {
+  const Duration gap = now - std::exchange(ack_wait_->looked_at, now);
+  ack_wait_->waited += std::min(gap, limit / 2);
+  if (may_hurry(health)) ack_wait_->watched += std::min(gap, longest_quick_gap);
+  if (ack_wait_->watched >= time_for_one_probe(health))
+    has_early_report_ = !std::exchange(ack_wait_->is_reported, true);
+  const bool is_witnessed =
+      ack_wait_->watched >= time_for_a_delayed_answer(health) && now >= witnessed_at(health);
+  if (is_witnessed || (ack_wait_->waited >= limit && !is_about_to_be_quiet(health, now))) {
     unanswered_since_ = ack_wait_->began;
     suspect(now);
   }
@@ -379,9 +390,10 @@ void LinkJudge::schedule(const ConnectionHealth& health, Instant now) {
   if (outage_ && outage_->long_enough_at > now) due_ = std::min(due_, outage_->long_enough_at);
   if (const Instant at = witnessed_at(health); at > now) due_ = std::min(due_, at);
   if (!ack_wait_) return;
-  if (const Duration rest = time_for_one_probe(health) - ack_wait_->waited;
-      ack_wait_->is_quick && rest > Duration{})
-    due_ = std::min(due_, now + rest);
+  for (const Duration mark : {time_for_one_probe(health), time_for_a_delayed_answer(health)}) {
+    if (may_hurry(health) && ack_wait_->watched < mark)
+      due_ = std::min(due_, now + std::min(mark - ack_wait_->watched, quick_look_interval));
+  }
   const Duration limit = patience(health);
   const Duration left =
       ack_wait_->waited < limit ? limit - ack_wait_->waited : quiet_of_a_cut - health.silence;

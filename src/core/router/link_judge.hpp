@@ -110,6 +110,7 @@ class LinkJudge {
     bool is_accused = false;
     bool is_quick = false;     // as BFD was when it raised the alarm
     bool is_reported = false;  // early
+    Duration watched{};        // the part of the wait in which we looked quickly
 
     void carry(auto& archive) {
       archive("began", began);

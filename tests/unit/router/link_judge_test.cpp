@@ -336,6 +336,55 @@ TEST_F(LinkWithBfd, IsCutTwiceAMinuteAtMost) {
   EXPECT_EQ(after(165ms), SourceState::suspect);
 }
 
+class QuickLink : public LinkWithBfd {
+ public:
+  QuickLink() {
+    circumstances.bfd.alarm = quick_bfd_alarm;
+    health.round_trip = 2ms;
+  }
+};
+
+TEST_F(QuickLink, ReportsEarlyButWaitsAsLongAsAnyOtherWithoutAWitness) {
+  cut();
+  run(15ms);
+  EXPECT_TRUE(judge.take_early_report());
+  EXPECT_EQ(after(230ms), SourceState::usable);
+  EXPECT_FALSE(judge.take_early_report());
+  EXPECT_EQ(after(500ms), SourceState::doubted);
+}
+
+TEST_F(QuickLink, WaitsOutADelayedAcknowledgementInSpiteOfAWitness) {
+  judge.note_witness(true, now);
+  cut();
+  EXPECT_EQ(after(60ms), SourceState::usable);
+  EXPECT_EQ(after(10ms), SourceState::suspect);
+}
+
+TEST_F(QuickLink, APauseOfOurOwnHurriesNothing) {
+  judge.note_witness(true, now);
+  cut();
+  run(1ms);
+  now += 200ms;
+  EXPECT_EQ(after(40ms), SourceState::usable);
+}
+
+TEST_F(QuickLink, AReportThatOvertakesTheAnswerAfterAStallDoesNothing) {
+  cut();
+  run(200ms);
+  judge.note_witness(true, now);
+  run(2ms);
+  is_cut = false;
+  run(1s);
+  EXPECT_EQ(suspicions, 0);
+}
+
+TEST_F(QuickLink, AWitnessToAnEarlierOutageDoesNotCount) {
+  judge.note_witness(true, now);
+  run(400ms);
+  cut();
+  EXPECT_EQ(after(200ms), SourceState::usable);
+}
+
 TEST_F(JudgedLink, TcpAloneNeverShowsACut) {
   is_cut = true;
   run(60s);
