@@ -136,7 +136,8 @@ int main(int argc, char** argv) try {
   campaign->add_flag("--meds", options.has_reflected_meds, "send MEDs to members with reflectors");
   campaign->add_flag("--overlaps", options.has_overlaps, "let many origins' catalogs overlap")
       ->excludes("--storms", "--reloads");
-  campaign->add_flag("--quick-bfd", options.has_quick_bfd, "BFD is quick wherever it does not rest");
+  campaign->add_flag("--quick-bfd", options.has_quick_bfd,
+                     "BFD is quick wherever it does not rest");
   campaign->add_flag("--rests", options.has_rests, "BFD rests on half of the links");
   campaign->add_flag("--upgrades", options.has_upgrades,
                      "upgrade routers in the middle of their work");

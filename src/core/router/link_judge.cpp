@@ -159,11 +159,12 @@ bool LinkJudge::look(const ConnectionHealth& health, const Circumstances& circum
   } else if (is_follow_up) {
     go_on_waiting(health, now);
   } else if (!is_given_up && (is_alarmed_ || (health.is_awaiting_ack && wants_keepalives()))) {
-    ack_wait_ = AckWait{.began = now,
-                        .looked_at = now,
-                        .is_queued = health.is_send_limited,
-                        .follows_false_alarm = now < false_alarm_until_,
-                        .is_quick = heartbeat_ == Heartbeat::missed && circumstances.bfd.is_quick()};
+    ack_wait_ =
+        AckWait{.began = now,
+                .looked_at = now,
+                .is_queued = health.is_send_limited,
+                .follows_false_alarm = now < false_alarm_until_,
+                .is_quick = heartbeat_ == Heartbeat::missed && circumstances.bfd.is_quick()};
   }
   weigh_accusation(health);
   if (is_given_up) follow_later_outage(health, now);

@@ -132,7 +132,7 @@ class LinkJudge {
     bool is_spared = false;        // it flaps, and no other way is known
     bool is_cut = false;
     bool is_cut_on_its_word = false;  // of a customer with another provider
-    Instant long_enough_at = never;  // for a cut, if the silence lasts
+    Instant long_enough_at = never;   // for a cut, if the silence lasts
 
     void carry(auto& archive) {
       archive("began", began);

@@ -201,7 +201,7 @@ class Session {
   bool waits_for_path_ = false;  // only a dead path is why `dial_at_` is not now
   Instant eager_until_;          // a call that goes unanswered is soon repeated
   bool is_call_eager_ = false;   // the latest is one of those
-  Instant awaited_until_;  // by a neighbor that may hold our stale routes
+  Instant awaited_until_;        // by a neighbor that may hold our stale routes
   unsigned unanswered_dials_ = 0;
   bool is_call_unanswered_ = false;  // our OPEN is out on it. This outlasts an upgrade
   Instant refuse_until_;

@@ -142,8 +142,8 @@ void Session::change_pace() {
   polling_ = interval_ != agreed_interval_ || (is_new && remote_.demand);
 }
 
-// The slower end sets the pace, so ours is only an offer. A neighbor with other times than the usual
-// ones gets none, since it would shorten the time in which we take that neighbor for silent.
+// The slower end sets the pace, so ours is only an offer. A neighbor with other times than the
+// usual ones gets none, since it would shorten the time in which we take that neighbor for silent.
 Microseconds Session::wanted_interval() const {
   if (wants_rest_) return std::max<Microseconds>(timing_.interval, slow_interval);
   const Microseconds theirs = remote_.desired_transmit;
@@ -213,8 +213,7 @@ Packet Session::describe() const {
       std::max<Duration>(timing_.least_detection_time, excused_until_ - last_sent_);
   const auto least_multiplier = static_cast<std::uint8_t>(std::min<std::int64_t>(
       (least_time + transmit_interval() - Microseconds{1}) / transmit_interval(), UINT8_MAX));
-  const bool rests_from_usual_times =
-      interval_ > timing_.interval && timing_.misses_for_alarm == 1;
+  const bool rests_from_usual_times = interval_ > timing_.interval && timing_.misses_for_alarm == 1;
   return {.diagnostic = diagnostic_,
           .state = state_,
           .multiplier = std::max(timing_.multiplier, least_multiplier),

@@ -69,7 +69,8 @@ TEST_P(Witnessed, WithoutQuickBfdTheWithdrawalComesWithTheSuspicion) {
 
 TEST_P(Witnessed, AProvidersRoutesStayAsALastResort) {
   net.originate(first, "203.0.113.0/24");
-  net.edit(shop, second).imports = {{.within = Prefix::parse("203.0.113.0/24").value(), .reject = true}};
+  net.edit(shop, second).imports = {
+      {.within = Prefix::parse("203.0.113.0/24").value(), .reject = true}};
   start();
   net.cut_link(first, shop);
   net.advance(850ms);

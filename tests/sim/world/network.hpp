@@ -28,9 +28,9 @@ struct CableTraits {
 struct Bfd {
   bool is_filtered = false;
   bool passes = false;
-  bool rests = false;  // at one packet a second
+  bool rests = false;     // at one packet a second
   bool is_quick = false;  // at 20 ms, unless it rests. Here no stall slows it down
-  unsigned epoch = 0;  // counts the changes to that
+  unsigned epoch = 0;     // counts the changes to that
   Heartbeat heartbeat = Heartbeat::absent;
   Instant heard_from = never;  // its latest spell of being heard with packets passing
   Instant heard_until = never;
