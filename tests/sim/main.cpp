@@ -62,19 +62,23 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
   return outcome.total;
 }
 
+std::string hint_for(const CampaignOptions& options, std::uint64_t seed) {
+  return fmt::format(
+      "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
+      options.has_storms ? " --storms" : "", options.has_overlaps ? " --overlaps" : "",
+      options.has_reloads ? " --reloads" : "", options.has_features ? " --features" : "",
+      options.has_route_server ? " --route-server" : "", options.has_liars ? " --liars" : "",
+      options.has_reflected_meds ? " --meds" : "", options.has_upgrades ? " --upgrades" : "",
+      options.has_rests ? " --rests" : "", options.has_quick_bfd ? " --quick-bfd" : "",
+      options.compares ? " --compare" : "", seed);
+}
+
 int run_campaigns(const CampaignOptions& options) {
   for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) std::signal(signal, report_crash);
   std::uint64_t failures = 0;
   Tally total;
   for (std::uint64_t seed = options.first; seed < options.first + options.seeds; ++seed) {
-    replay_hint = fmt::format(
-        "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
-        options.has_storms ? " --storms" : "", options.has_overlaps ? " --overlaps" : "",
-        options.has_reloads ? " --reloads" : "", options.has_features ? " --features" : "",
-        options.has_route_server ? " --route-server" : "", options.has_liars ? " --liars" : "",
-        options.has_reflected_meds ? " --meds" : "", options.has_upgrades ? " --upgrades" : "",
-        options.has_rests ? " --rests" : "", options.has_quick_bfd ? " --quick-bfd" : "",
-        options.compares ? " --compare" : "", seed);
+    replay_hint = hint_for(options, seed);
     try {
       total += run_seed(Seed{seed}, options);
     } catch (const BrokenPromise& broken) {
