@@ -32,7 +32,7 @@ A customer has two providers under one upstream, on links of 10 ms each way. Cel
 | single-homed, 20 s of 0.4 s down and 2 s up | 3.59 | 3.60 |
 | a cut, with BIRD as the upstream, which passes no report | | 0.90 |
 
-The witness alone, on a link that has yet to earn its pace again, left 0.46 s for each later outage of 3 s. The pace alone, where no report passes, gains nothing: see the last row.
+The witness alone, on a link that has yet to earn its pace again, left up to 0.46 s of an outage of 3 s. The pace alone, where no report passes, gains nothing: see the last row.
 
 | 24 routers, 1 to 40 ms, median of 3 | before | now |
 | --- | --- | --- |
