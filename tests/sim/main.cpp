@@ -23,6 +23,7 @@ struct CampaignOptions {
   bool has_liars = false;
   bool has_reflected_meds = false;
   bool has_upgrades = false;
+  bool has_aggregates = false;
   bool has_rests = false;
   bool has_quick_bfd = false;
   bool compares = false;
@@ -47,6 +48,7 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
                             .has_liars = options.has_liars,
                             .has_reflected_meds = options.has_reflected_meds,
                             .has_upgrades = options.has_upgrades,
+                            .has_aggregates = options.has_aggregates,
                             .has_rests = options.has_rests,
                             .has_quick_bfd = options.has_quick_bfd,
                             .is_narrated = options.is_narrated,
@@ -64,13 +66,13 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
 
 std::string hint_for(const CampaignOptions& options, std::uint64_t seed) {
   return fmt::format(
-      "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
+      "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
       options.has_storms ? " --storms" : "", options.has_overlaps ? " --overlaps" : "",
       options.has_reloads ? " --reloads" : "", options.has_features ? " --features" : "",
       options.has_route_server ? " --route-server" : "", options.has_liars ? " --liars" : "",
       options.has_reflected_meds ? " --meds" : "", options.has_upgrades ? " --upgrades" : "",
-      options.has_rests ? " --rests" : "", options.has_quick_bfd ? " --quick-bfd" : "",
-      options.compares ? " --compare" : "", seed);
+      options.has_quick_bfd ? " --quick-bfd" : "", options.has_aggregates ? " --aggregates" : "",
+      options.has_rests ? " --rests" : "", options.compares ? " --compare" : "", seed);
 }
 
 int run_campaigns(const CampaignOptions& options) {
@@ -94,6 +96,7 @@ int run_campaigns(const CampaignOptions& options) {
              total.last_resorts, total.suspicions);
   fmt::print("{} blackhole requests passed on; {} routes shared; {} leases ended\n",
              total.blackholes, total.shared, total.leases_ended);
+  fmt::print("{} routes hidden inside aggregates\n", total.hidden);
   fmt::print("{} second choices sent to a route server's clients\n", total.second_choices);
   fmt::print("{} questions asked; {} losses passed on; {} lies told\n", total.questions,
              total.losses, total.lies);
@@ -142,6 +145,8 @@ int main(int argc, char** argv) try {
       ->excludes("--storms", "--reloads");
   campaign->add_flag("--quick-bfd", options.has_quick_bfd,
                      "BFD is quick wherever it does not rest");
+  campaign->add_flag("--aggregates", options.has_aggregates,
+                     "routers aggregate, and hide specifics");
   campaign->add_flag("--rests", options.has_rests, "BFD rests on half of the links");
   campaign->add_flag("--upgrades", options.has_upgrades,
                      "upgrade routers in the middle of their work");

@@ -127,11 +127,16 @@ void keep_equals(const Blueprint& router, std::vector<Route>& routes, bool remov
   });
 }
 
+bool is_hidden(Side side, const Prefix& prefix, const Route& route) {
+  return side.hides != nullptr && !route.attributes.has(Community::blackhole) &&
+         (*side.hides)(prefix);
+}
+
 bool may_go(Side side, const Prefix& prefix, const Route& route) {
   const NeighborPlan& to = side.neighbor;
   const Attributes& attributes = route.attributes;
   if (route.from == &to || !to.families[prefix.family()]) return false;
-  if (attributes.has(Community::no_advertise)) return false;
+  if (attributes.has(Community::no_advertise) || is_hidden(side, prefix, route)) return false;
   if (to.relationship == internal) {
     return !is_internal(route) || route.from->reflector_client || to.reflector_client;
   }
