@@ -14,12 +14,16 @@ class Campaign {
       : net_{seed}, dice_{net_.world().dice}, settings_{settings} {}
 
   Outcome run() {
+    for (RouterIndex router = 0; settings_.has_aggregates && router < net_.size(); ++router) {
+      if (dice_.one_in(2)) origins_.aggregate(router);
+    }
     if (settings_.has_features) {
       features_.emplace(net_, layout_, origins_, std::bind_front(&Campaign::undo_later, this));
     }
     if (settings_.has_liars) choose_liars();
     for (const auto& [one, other] : layout_.links) {
       if (settings_.has_rests && dice_.one_in(2)) net_.rest_bfd(one, other);
+      if (settings_.has_quick_bfd) net_.quicken_bfd(one, other);
     }
     if (settings_.has_upgrades) upgrade_soon();
     if (settings_.weather == Weather::ordinary) strike_in_turn();
@@ -176,6 +180,7 @@ class Campaign {
   }
 
   void strike() {
+    if (settings_.has_aggregates && dice_.one_in(2)) origins_.aggregate(dice_.below(net_.size()));
     for (unsigned changes = features_ ? dice_.below(3) : 0; changes > 0; --changes) {
       const auto [router, neighbor] = any_link();
       features_->change(router, neighbor);

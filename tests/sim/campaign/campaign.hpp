@@ -16,7 +16,9 @@ struct CampaignSettings {
   bool has_liars = false;  // see world/liar.hpp
   bool has_reflected_meds = false;
   bool has_upgrades = false;
+  bool has_aggregates = false;
   bool has_rests = false;  // of BFD
+  bool has_quick_bfd = false;
   bool is_narrated = false;
   bool records_tables = false;
 };
