@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "core/output/holdings.hpp"
-#include "core/output/worklist.hpp"
+#include "core/output/row_sort.hpp"
 #include "core/table/table.hpp"
 
 namespace kestrel {
@@ -16,7 +16,12 @@ namespace kestrel {
 // the lane, if memory allows only a short worklist.
 class Lane {
  public:
-  Lane(Table& table, const Holdings& holdings) : table_{table}, holdings_{holdings} {}
+  // A lane sends nothing while it sorts in steps, so lesser news must not take its rounds
+  // meanwhile.
+  enum class Sorting : std::uint8_t { at_once, in_steps };
+
+  Lane(Table& table, const Holdings& holdings, Sorting sorting = Sorting::at_once)
+      : table_{table}, holdings_{holdings}, sorting_{sorting} {}
 
   void keep_open(std::size_t bytes) { tiles_.keep_open(bytes); }
   void mark(RowId row, SlotMask recipients) {
@@ -48,7 +53,7 @@ class Lane {
     if ((ready & pending()) == 0) return;
     form_parties(ready);
     for (Party& party : parties_) {
-      if ((party.members & ready) == 0) continue;
+      if ((party.members & ready) == 0 || party.rows->go_on_sorting()) continue;
       if (const std::size_t end = next_stop(party, ready); end > party.position)
         party.position += send(Stretch{*party.rows, party.position, end}, party.members);
       if (party.position == party.rows->size()) listed_ &= ~std::exchange(party.members, 0);
@@ -62,8 +67,25 @@ class Lane {
     std::uint64_t rows = 0;
     bool operator==(const Tile&) const = default;
   };
+  class List : public Worklist {
+   public:
+    List(Table& table, Worklist rows, Sorting sorting);
+    List(const List&) = delete;
+    List& operator=(const List&) = delete;
+    List(List&&) = delete;
+    List& operator=(List&&) = delete;
+    ~List();
+
+    // Does a round's share of that. Returns false if none was left.
+    bool go_on_sorting();
+
+   private:
+    Budget& budget_;
+    std::optional<RowSort> sort_;
+    bool is_just_gathered_ = true;
+  };
   struct Party {
-    std::shared_ptr<const Worklist> rows;
+    std::shared_ptr<List> rows;
     std::size_t position = 0;
     SlotMask members = 0;
   };
@@ -71,14 +93,11 @@ class Lane {
   void mark_rest(const Party& party, SlotMask recipients);
   void form_parties(SlotMask ready);
   [[nodiscard]] std::size_t next_stop(const Party& party, SlotMask ready) const;
-  std::shared_ptr<const Worklist> make_worklist(SlotMask recipients);
   Worklist gather(SlotMask recipients);
-  template <typename Keys>
-  void sort(Worklist& rows) const;
-  [[nodiscard]] std::uint64_t sort_key(RowId row, unsigned page_bits) const;
 
   Table& table_;
   const Holdings& holdings_;
+  Sorting sorting_;
   FoldedArray<Tile> tiles_;  // of 64 rows
   RowSet marked_tiles_;
   std::array<std::uint32_t, bank_size> next_tile_{};  // where each one's last worklist was cut
