@@ -154,7 +154,8 @@ void Service::read_news() {
              mailbox->failed_at,
              mailbox->heartbeat,
              mailbox->silent_since,
-             {mailbox->alarm_time, mailbox->detection_time, mailbox->expiry_time}});
+             {mailbox->alarm_time, mailbox->detection_time, mailbox->expiry_time},
+             mailbox->has_first_packet.exchange(false)});
   }
 }
 
@@ -171,6 +172,7 @@ void Service::run() {
     const Instant now = Clock::now();
     nap = next_nap(nap, setup_->sockets.drain(deliver, std::exchange(last_drain, now)));
     speaker_.set_resting(is_resting_);
+    speaker_.set_time_to_spare(has_time_to_spare_);
     speaker_.set_ports_ours_at(ports_ours_at_);
     const Instant deadline = speaker_.advance(now);
     // Well within the tenth of an interval that sending leaves to spare.
@@ -236,6 +238,7 @@ void Service::tell(const Change& change) {
     mailbox.failed_at = change.when;
     mailbox.failure = change.failure;
   }
+  if (change.is_first_packet) mailbox.has_first_packet = true;
   mailbox.has_news = true;
   eventfd_write(news_bell_.get(), 1);
 }
