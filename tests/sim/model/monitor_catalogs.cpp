@@ -59,11 +59,11 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
     }
     if (record.kind == body || record.kind == forget) transcript.wanted.erase(record.number);
     if (record.kind == loss) note_loss(session, record.loss);
-    if (record.kind == body) ++tally_.bodies;
     if (record.kind == refuse) ++tally_.refusals;
     note_question_or_reply(session, record, statement);
     if (record.is_reply()) statement.replies.push_back(record);
   }
+  tally_.bodies += std::ranges::count(meaning.records, body, &catalogs::Record::kind);
   statement.only_forgets = std::ranges::all_of(
       meaning.records, [](const catalogs::Record& record) { return record.kind == forget; });
   transcript.under_way.push_back(std::move(statement));
