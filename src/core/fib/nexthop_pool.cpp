@@ -29,6 +29,7 @@ PathId NexthopPool::path_for(const OfferedHops& ecmp_set, const std::optional<Of
   const Slot payer = payer_among(ecmp_set, backup);
   const bool may_add_group = has_room(spending_[payer].groups, most_groups);
   Team hops = team_for(best, ecmp_set, backup, bandwidths, may_add_group);
+  limit_weights(hops);
   const bool is_as_wanted = !hops.is_inline && hops.all.size() == (backup ? 2 : 1);
   hops.branch = is_as_wanted && ecmp_set.size() == 1 ? branch : Branch::none;
   const Descent descent = hops.ecmp_size > 1 ? choose_layout(hops, before, payer) : Descent{};
@@ -420,6 +421,8 @@ void NexthopPool::close(PathId id) {
 void NexthopPool::drop_path(PathId id) {
   Path& path = at(id);
   if (!std::exchange(path.alive, false)) return;
+  if (path.is_open && !path.hops.weights.empty())
+    has_room_again_ |= std::exchange(has_denied_weights_, false);
   close(id);
   if (path.hops.is_group()) {
     removals_.push_back(path.object);
@@ -448,11 +451,11 @@ bool NexthopPool::collect() {
     free_paths_.push_back(id);
     for (const std::shared_ptr<Hop>& hop : hops.all) release(hop);
   }
-  const bool has_new_minors = review_crowding();
-  return std::exchange(has_room_again_, false) || has_new_minors;
+  const bool must_move = review_crowding();
+  return std::exchange(has_room_again_, false) || must_move;
 }
 
-// Returns whether any next hop has become minor, or ceased to be.
+// Returns whether routes must move: a next hop has become minor or ceased to be, or weights go.
 bool NexthopPool::review_crowding() {
   if (changes_since_review_ < std::max(worth_of_a_path, routes_at_review_ / 32)) return false;
   changes_since_review_ = 0;
@@ -475,7 +478,7 @@ bool NexthopPool::review_crowding() {
     if (++walks[hop.gateway.interface] * routes > most_routes_walked)
       crowded_.try_emplace(hop.gateway.interface, routes);
   }
-  bool has_changed = false;
+  bool has_changed = close_surplus_weighings();
   for (const auto& [name, hop] : hops_) {
     const bool is_minor = crowded_.contains(hop->gateway.interface) && is_small(*hop);
     has_changed |= std::exchange(hop->is_minor, is_minor) != is_minor;

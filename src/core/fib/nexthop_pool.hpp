@@ -253,6 +253,10 @@ class NexthopPool {
   bool can_afford_another_layout(Slot payer);
   Descent choose_layout(Team& hops, PathId before, Slot payer);
 
+  [[nodiscard]] std::size_t most_weighings() const;  // of one set of next hops
+  void limit_weights(Team& hops);
+  bool close_surplus_weighings();
+
   static std::uint32_t index_of_inherited(PathId id) {
     return std::to_underlying(id) - std::to_underlying(first_inherited);
   }
@@ -284,6 +288,7 @@ class NexthopPool {
   std::size_t routes_at_review_ = 0;
   bool replacements_walk_ = true;
   bool has_denied_ = false;
+  bool has_denied_weights_ = false;
   bool has_room_again_ = false;
 
   std::vector<PathId> maybe_unused_;
