@@ -27,6 +27,8 @@ Two providers with 900,000 routes each, on two cores of a busy machine, two runs
 When the heaviest of three such providers closed its session, its flows had moved within 21 ms, in one run, and no others moved.
 The memory is that of any import rule that changes every route. Without the key, no community is read.
 
+One set of next hops has a limited number of different weights (bugs/1110-many-bandwidths-multiply-groups.md).
+
 ## Open
 
 A group that has lost its heavy sharer may have no weight above 4. An upgrade in the moment before its routes are rewritten takes it for a latched group, and its flows may move.

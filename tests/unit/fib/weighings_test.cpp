@@ -31,7 +31,8 @@ class Weighings : public testing::Test {
   // One route for each of the bandwidths 5, 10, ... 250.
   std::set<PathId> add_many_kinds() {
     std::set<PathId> paths;
-    for (int step = 1; step <= 50; ++step) paths.insert(add_routes(5.0F * static_cast<float>(step)));
+    for (int step = 1; step <= 50; ++step)
+      paths.insert(add_routes(5.0F * static_cast<float>(step)));
     return paths;
   }
 
