@@ -48,7 +48,6 @@ local fields = {
   losses = ProtoField.bool("kcat.losses", "The wave began with a loss", 8, nil, 1),
   abstains = ProtoField.bool("kcat.abstains", "The sender orders nothing", 8, nil, 2),
   lone = ProtoField.bool("kcat.lone", "The routes since the last marker are lone", 8, nil, 4),
-  report = ProtoField.bool("kcat.report", "The sender waits for others who make progress", 8, nil, 8),
 }
 kcat.fields = fields
 local malformed = ProtoExpert.new("kcat.malformed", "Malformed message about catalogs",
@@ -249,8 +248,7 @@ local function read_record(kind, body, pinfo, tree)
     local flags = body.take(1)
     tree:add(fields.losses, flags)
     tree:add(fields.abstains, flags)
-    tree:add(fields.lone, flags)
-    return tree:add(fields.report, flags)
+    return tree:add(fields.lone, flags)
   end
   if kind == "LOSS" then
     tree:add(fields.identity, body.take(4))

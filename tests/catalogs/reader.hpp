@@ -31,7 +31,6 @@ struct Record {
   std::uint16_t distance = 0;  // the same
   Loss loss;
   std::uint8_t stage = 0;  // of a MARKER
-  bool is_report = false;  // the same
   // Bindings adds these to a record with a set.
   std::shared_ptr<const Catalog> catalog;
   std::vector<std::uint16_t> entries;
@@ -212,8 +211,7 @@ inline Record read_record(Fields& fields) {
     case Kind::marker:
       record.stage = fields.number(1);
       require(record.stage <= last_stage, "a MARKER's stage is unknown");
-      fields.take(1);
-      record.is_report = (fields.number(1) & 8) != 0;
+      fields.take(2);
       break;
     case Kind::ask_route:
       read_example(fields, record);

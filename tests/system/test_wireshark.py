@@ -102,10 +102,10 @@ def test_the_records_of_features_show_their_fields(network: Network) -> None:
 def test_a_marker_shows_its_stage_and_each_flag(network: Network) -> None:
     host = network.host()
     capture = capture_of(host, catalogs.marker(2, 7, 0b0011) + catalogs.marker(6, 0, 0b0101),
-                         catalogs.marker(0, 1, 0b1000))
+                         catalogs.marker(0, 1, 0))
 
     for field, expected in (("stage", "260"), ("crossed", "701"), ("losses", "110"),
-                            ("abstains", "100"), ("lone", "010"), ("report", "001")):
+                            ("abstains", "100"), ("lone", "010")):
         assert values(host, capture, f"kcat.{field}") == list(expected)
 
 

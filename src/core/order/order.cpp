@@ -12,9 +12,9 @@ using enum Stage;
 constexpr Duration time_to_return = Seconds{4};
 // This and our patience are all that one neighbor can cost.
 constexpr Duration lull = Milliseconds{900};
-constexpr Duration between_reports = Milliseconds{500};
 constexpr Duration gap_in_a_spell = Seconds{1};
 constexpr Duration time_to_gather = Milliseconds{30};
+constexpr Duration longest_time_to_gather = Milliseconds{500};
 // Or "done" would arrive by a short way before "busy" by a longer one, and the wave break up.
 constexpr int round_trips_to_gather = 3;
 // More than a marker, a keepalive and a few questions.
@@ -26,11 +26,11 @@ constexpr Duration near_round_trip = Milliseconds{1};
 
 }  // namespace
 
-void Order::Patience::spend(Duration time) { spent_ = std::min(spent_ + time, most_); }
+void Order::Patience::spend(Duration time) { spent_ = std::min(spent_ + time, most_patience); }
 
 void Order::Patience::rest(Duration time) {
   const double share = std::min(1.0, std::chrono::duration<double>{time} / time_to_return);
-  spent_ -= std::min(spent_, std::chrono::duration_cast<Duration>(most_ * share));
+  spent_ -= std::min(spent_, std::chrono::duration_cast<Duration>(most_patience * share));
 }
 
 bool Order::Tally::add(std::size_t rows, std::size_t limit, Instant now) {
@@ -57,7 +57,6 @@ void Order::add(Slot slot, std::optional<Relationship> relationship) {
            .is_up = true,
            .has_had_table = party.has_had_table,
            .patience = party.patience,
-           .trust = party.trust,
            .changed_at = party.changed_at};
   if (party.has_place()) party.lowest = closed_;
   may_owe_markers_ |= is_waiting() || abstains_;
@@ -98,14 +97,12 @@ void Order::hear(Slot slot, Marker marker) {
     if (is_busy(slot)) {
       charge(slot);
     } else {
-      for (Patience* one : {&party.patience, &party.trust}) one->rest(now_ - party.changed_at);
+      party.patience.rest(now_ - party.changed_at);
     }
     party.changed_at = now_;
   }
-  if (marker.is_report) report_progress(slot);
   party.heard = marker;
   if (marker.stage == done) return;
-  if (marker.is_report) take_report(party);
   party.was_busy = may_owe_markers_ = true;
   if (now_ >= end_of_wait(slot) || closed_by(party) == done) return;
   has_losses_ |= marker.has_losses;
@@ -120,25 +117,6 @@ void Order::count_hops(const Party& party) {
   hops = std::max<std::uint8_t>(hops, party.heard.hops + (party.is_colleague() ? 0 : 1));
 }
 
-// So a router need only judge its own neighbors, however long the chain behind them. A report
-// revives no wait, or routers in a cycle of providers would start each other's again.
-void Order::take_report(Party& party) {
-  if (!party.is_awaited && party.patience.left() == Duration{}) return;
-  const Instant since = std::max(party.changed_at, party.reported_at);
-  party.trust.spend(std::min(now_ - since, lull + most_patience));
-  if (party.trust.left() == Duration{}) return;
-  party.reported_at = now_;
-  party.patience.restore();
-}
-
-// Only routes are progress, since "done" may only mean that somebody has given up.
-// A report that comes too soon is dropped, so that none circles where routers wait for each other.
-void Order::report_progress(Slot from) {
-  if (!parties_[from].is_awaited || now_ < reported_at_ + between_reports) return;
-  reported_at_ = now_;
-  for (Party& party : parties_) party.is_owed_a_report = party.told.stage != done;
-}
-
 // Returns whether large changes have now kept coming for long enough.
 bool Order::prolong_spell() {
   if (now_ > spell_ends_) spell_began_ = now_;
@@ -149,7 +127,6 @@ bool Order::prolong_spell() {
 
 void Order::note_input(Slot slot, std::size_t bytes) {
   if (bytes < bytes_of_progress || !brings_wave(slot)) return;
-  report_progress(slot);
   if (progress_[0].slot != slot) progress_[1] = progress_[0];
   progress_[0] = {slot, now_};
 }
@@ -167,8 +144,8 @@ void Order::note_change(Change change) {
   if (!would_anyone_wait(change.first)) return;
   if (gathering_ == done) own_patience_.rest(now_ - std::exchange(gathered_at_, now_));
   gathering_ = std::min(gathering_, change.first);
-  gathering_until_ =
-      now_ + std::min(time_to_gather + round_trips_to_gather * worst_round_trip_, between_reports);
+  gathering_until_ = now_ + std::min(time_to_gather + round_trips_to_gather * worst_round_trip_,
+                                     longest_time_to_gather);
   has_losses_ |= change.has_losses;
   close(gathering_, gathering_);
 }
@@ -205,9 +182,7 @@ Stage Order::closed_for(const Party& party) const {
 // What it says or sends itself does not count, since it could go on with that for ever.
 Instant Order::charged_from(Slot slot) const {
   const Instant others_progress = progress_.at(progress_[0].slot == slot ? 1 : 0).at;
-  const Party& party = parties_[slot];
-  return std::max(
-      {last_run_, party.changed_at, std::max(others_progress, party.reported_at) + lull});
+  return std::max({last_run_, parties_[slot].changed_at, others_progress + lull});
 }
 
 Instant Order::end_of_wait(Slot slot) const {
@@ -284,12 +259,8 @@ std::optional<Marker> Order::before_round(Slot slot, bool is_behind) {
       as_seen_by(party, std::min(closed_for(party), is_behind ? party.lowest : done));
   const bool learns_of_losses =
       party.is_colleague() && stage != done && has_losses_ && !party.told.has_losses;
-  const bool is_report =
-      std::exchange(party.is_owed_a_report, false) && as_seen_by(party, closed_) != done;
-  if (stage >= party.told.stage && !learns_of_losses && !is_report) return std::nullopt;
-  Marker marker = party.told = marker_for(std::min(stage, party.told.stage));
-  marker.is_report = is_report;
-  return marker;
+  if (stage >= party.told.stage && !learns_of_losses) return std::nullopt;
+  return party.told = marker_for(std::min(stage, party.told.stage));
 }
 
 std::optional<Marker> Order::after_round(Slot slot, bool is_behind) {

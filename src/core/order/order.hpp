@@ -123,20 +123,15 @@ class Order {
 
  private:
   static constexpr Duration most_patience = Seconds{1};
-  // The longest wave that stays in order, and all that forged reports can gain.
-  static constexpr Duration most_trust = Seconds{40};
 
   // How long we will yet wait for somebody. It runs down while we do, and slowly returns.
   class Patience {
    public:
-    explicit Patience(Duration most) : most_{most} {}
     void spend(Duration time);
     void rest(Duration time);
-    void restore() { spent_ = {}; }
-    [[nodiscard]] Duration left() const { return most_ - spent_; }
+    [[nodiscard]] Duration left() const { return most_patience - spent_; }
 
    private:
-    Duration most_;
     Duration spent_{};
   };
   // Counts rows, and forgets `limit` of them in a second.
@@ -158,11 +153,8 @@ class Order {
     bool has_had_table = false;  // in any session
     bool is_reachable = true;
     bool is_awaited = false;
-    bool is_owed_a_report = false;
-    Patience patience{most_patience};
-    Patience trust{most_trust};            // in its reports
-    Instant changed_at;                    // when it last became busy or done
-    Instant reported_at = Instant::min();  // as far as we believe it
+    Patience patience;
+    Instant changed_at;  // when it last became busy or done
 
     [[nodiscard]] bool has_place() const;
     [[nodiscard]] bool is_colleague() const { return relationship == Relationship::internal; }
@@ -178,8 +170,6 @@ class Order {
   [[nodiscard]] Instant end_of_wait(Slot slot) const;
   void charge(Slot slot);
   void count_hops(const Party& party);
-  void take_report(Party& party);
-  void report_progress(Slot from);
   [[nodiscard]] bool prolong_spell();
   [[nodiscard]] bool would_anyone_wait(Stage stage) const;
   Instant review_gathering();
@@ -204,8 +194,6 @@ class Order {
   // The latest input of a wave, and the latest from another neighbor.
   std::array<Progress, 2> progress_;
 
-  Instant reported_at_ = Instant::min();
-
   Tally changes_;
   // A time in which large changes keep coming.
   Instant spell_began_;
@@ -215,7 +203,7 @@ class Order {
   Stage gathering_ = Stage::done;
   Instant gathering_until_;
   Instant gathered_at_;
-  Patience own_patience_{most_patience};
+  Patience own_patience_;
 
   std::uint64_t waves_ = 0;
   std::uint64_t give_ups_ = 0;

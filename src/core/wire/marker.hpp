@@ -23,7 +23,6 @@ struct Marker {
   bool has_losses = false;    // the wave began with bad news
   bool abstains = false;      // the sender orders nothing, so its "done" vouches for nothing
   bool ends_lone = false;     // the routes since the last marker are no part of the wave
-  bool is_report = false;     // the sender waits for others, who are making progress
 
   void carry(auto& archive) {
     archive("stage", stage);

@@ -24,7 +24,6 @@ bool Monitor::note_markers(const LiveSession& session, std::span<const catalogs:
             session.plan->who.index, record.stage);
     const bool is_busy = record.stage != catalogs::last_stage;
     statement.is_busy = is_busy;
-    statement.has_report |= record.is_report;
     session.socket->out.transcript.stage = record.stage;
     if (is_busy) said_busy_at_ = last_change_ = witness_.world.now();
     is_done = std::exchange(session.socket->out.transcript.has_said_busy, is_busy) && !is_busy;
@@ -37,7 +36,6 @@ void Monitor::hear_marker(Socket& socket, const Transcript::Statement& statement
   Transcript& transcript = socket.in().transcript;
   const Instant now = witness_.world.now();
   if (transcript.heard_busy_at > transcript.heard_done_at) transcript.delivered_at = now;
-  if (statement.has_report) transcript.reported_at = now;
   if (!statement.is_busy ||
       *statement.is_busy == (transcript.heard_busy_at > transcript.heard_done_at))
     return;
@@ -76,8 +74,7 @@ void Monitor::check_done(const LiveSession& session, std::uint8_t stage) const {
   }
 }
 
-// Until when routes may have waited for a wave. A neighbor gains time only by its reports, and by
-// what others deliver.
+// Until when routes may have waited for a wave. A neighbor gains time only by what others deliver.
 Instant Monitor::end_of_gates() const {
   const Instant now = witness_.world.now();
   Duration round_trip{};
@@ -94,7 +91,7 @@ Instant Monitor::end_of_gates() const {
     if (out.transcript.has_said_busy || (out.is_blocked && in.offers_catalogs))
       end = std::max(end, end_of_gathering);
     if (in.heard_busy_at == Instant::min()) continue;
-    Instant since = std::max(in.heard_busy_at, in.reported_at);
+    Instant since = in.heard_busy_at;
     for (const auto& [other_index, other] : sessions_) {
       if (other_index != index) since = std::max(since, other.socket->in().transcript.delivered_at);
     }

@@ -78,8 +78,7 @@ struct Transcript {
     std::vector<Question> questions;
     bool replies_to_questions = false;
     std::optional<bool> is_busy;  // by its last marker
-    bool has_report = false;
-    bool only_forgets = false;  // catalogs that have long been unused, which may be at any time
+    bool only_forgets = false;    // catalogs that have long been unused, which may be at any time
   };
   // A source of the route that a neighbor holds, and the times that `Told` had for it.
   struct Claim {
@@ -157,7 +156,6 @@ struct Transcript {
   Instant heard_busy_at = Instant::min();
   Instant heard_done_at = Instant::min();
   Instant delivered_at = Instant::min();
-  Instant reported_at = Instant::min();
   catalogs::LossRate losses;
   std::set<Question> asked_about;  // by the other end, for a Liar to answer
 };

@@ -88,20 +88,6 @@ TEST_P(EachSeed, ALossCrossesEachSessionOnceAndNoRouteLeavesAfterDone) {
   EXPECT_EQ(after.questions, mesh.before.questions);
 }
 
-TEST_P(EachSeed, AWaveStaysInOrderThoughItTakesLongerThanAnyNeighborMay) {
-  Ladder mesh{GetParam(), all_is_large, 130ms};
-  mesh.net.settle();
-  for (unsigned number = 1; number <= 100; ++number) {
-    const Prefix prefix = Prefix::parse(prefix_of(Ladder::members - 1, number)).value();
-    for (const RouterIndex router : {Ladder::last - 1, Ladder::last})
-      mesh.net.node(router).announce(prefix, {}, {});
-  }
-
-  EXPECT_GT(mesh.lose_the_last_member(), 2500ms);
-  EXPECT_EQ(mesh.net.total().unordered, mesh.before.unordered);
-  EXPECT_LE(mesh.net.total().waves - mesh.before.waves, 2 * (mesh.links.size() + Ladder::members));
-}
-
 TEST_P(EachSeed, AShortRepairOverDistantLinksMakesNoWave) {
   Ladder mesh{GetParam(), {.large = 0, .lone = 0}, 10ms};
   mesh.net.settle();

@@ -19,7 +19,6 @@ void falsify_transcript(Conduct conduct, Stream& stream, std::size_t position) {
   for (Transcript::Statement& said : stream.transcript.under_way | std::views::reverse) {
     if (said.end <= position) break;
     if (said.is_busy && conduct != Conduct::mute) said.is_busy = conduct == Conduct::stalling;
-    said.has_report &= conduct == Conduct::mute;
     if (conduct == Conduct::lying) continue;
     said.questions.clear();
     said.replies_to_questions &= conduct == Conduct::stalling;

@@ -6,7 +6,6 @@ none depends on how fast the host is.
 
 import contextlib
 import signal
-import threading
 from collections.abc import Iterator
 
 import pytest
@@ -21,7 +20,7 @@ from harness.speaker import Speaker
 from harness.upgrades import Upgradable
 from harness.waiting import wait_equal, wait_for
 
-BUSY, DONE, REPORT = 0, 6, 8
+BUSY, DONE = 0, 6
 OLD, NEW = range(3000), range(3000, 6000)
 METRICS = '[metrics]\nlisten = "127.0.0.1:9179"\n'
 
@@ -40,29 +39,16 @@ class Source(Speaker):
         super().__init__(network, asn, extended_messages=True)
         self.capabilities += catalogs.CAPABILITY + catalogs.MARKERS
 
-    def mark(self, stage: int, flags: int = 0) -> None:
-        self.send(catalogs.message(catalogs.marker(stage, flags=flags)))
+    def mark(self, stage: int) -> None:
+        self.send(catalogs.message(catalogs.marker(stage)))
 
     def swap(self, old: range, new: range) -> None:
         self.send(tables.withdrawals(old) + tables.announcements(self, new, per_set=1))
 
     @contextlib.contextmanager
     def in_a_wave(self) -> Iterator[None]:
-        """Its reports of progress keep the wave open."""
-        ended = threading.Event()
-
-        def report() -> None:
-            while not ended.wait(0.2):
-                self.mark(BUSY, REPORT)
-
         self.mark(BUSY)
-        reporter = threading.Thread(target=report)
-        reporter.start()
-        try:
-            yield
-        finally:
-            ended.set()
-            reporter.join()
+        yield
         self.mark(DONE)
 
 

@@ -193,33 +193,6 @@ TEST_F(OrderTest, TheWaitLastsWhileOthersDeliverAndAtMostTwoSecondsMore) {
   EXPECT_EQ(closed_after(due - now), done);
 }
 
-TEST_F(OrderTest, ReportsProlongTheWaitButOnlySoFar) {
-  const auto report = [this] { order.hear(customer, {.stage = up, .is_report = true}); };
-  EXPECT_EQ(time_closed(10s, report), 10s);
-  EXPECT_LE(time_closed(10s, [] {}), 2s);
-  EXPECT_EQ(time_closed(10s, report), 0s);
-
-  order.hear(customer, {done});
-  closed_after(4s);
-  EXPECT_THAT(time_closed(300s, report), testing::AllOf(testing::Gt(39s), testing::Le(42s)));
-}
-
-TEST_F(OrderTest, OnlyProgressIsReportedAndNotTooOften) {
-  unsigned reports = 0;
-  const auto count = [&] {
-    reports += order.before_round(provider, false).value_or(Marker{}).is_report ? 1 : 0;
-  };
-  order.hear(customer, {up});
-  time_closed(900ms, count);
-  EXPECT_EQ(reports, 0);
-
-  time_closed(5s, [&] {
-    order.hear(customer, {.stage = up, .is_report = true});
-    count();
-  });
-  EXPECT_EQ(reports, 10);
-}
-
 TEST_F(OrderTest, OnDistantLinksOnlyAChangeThatLastsStartsAWave) {
   order.note_round_trip(20ms);
   const auto change = [this] { order.note_change({100'000, below}); };
