@@ -26,6 +26,12 @@ class Gates : private RowFollower {
   void review(std::span<const Decision> decisions);
 
   [[nodiscard]] const RowSet& lone() const { return lone_; }
+  [[nodiscard]] bool is_from_below(OfferId route) const {
+    if (route == OfferId::none) return false;
+    return table_.offers.rank(route).reach() == Reach::everyone ||
+           table_.offers.source_of(route) == local_slot ||
+           table_.source_of(route).relationship == Relationship::customer;
+  }
   // The wave will show whether the route works, so it needs no hold.
   [[nodiscard]] bool vouches_for(RowId row, OfferId route) const {
     if (!order_.is_waiting() || lone_.has(row)) return false;
@@ -50,12 +56,6 @@ class Gates : private RowFollower {
   void merged(RowId row, RowId into) override;
 
   void add_if_new(const Decision& decision, Order::Change& change) const;
-  [[nodiscard]] bool is_from_below(OfferId route) const {
-    if (route == OfferId::none) return false;
-    return table_.offers.rank(route).reach() == Reach::everyone ||
-           table_.offers.source_of(route) == local_slot ||
-           table_.source_of(route).relationship == Relationship::customer;
-  }
 
   const Table& table_;
   Order order_;

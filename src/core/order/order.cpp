@@ -265,9 +265,9 @@ std::optional<Marker> Order::before_round(Slot slot, bool is_behind) {
 
 std::optional<Marker> Order::after_round(Slot slot, bool is_behind) {
   Party& party = parties_.at(slot);
-  if (!party.has_place() || is_behind || !may_finish_) return std::nullopt;
-  party.lowest = done;
-  const Stage stage = std::max(as_seen_by(party, closed_), party.told.stage);
+  if (!party.has_place() || is_behind || unfinished_ == below) return std::nullopt;
+  party.lowest = std::max(party.lowest, unfinished_);
+  const Stage stage = std::max(as_seen_by(party, std::min(closed_, unfinished_)), party.told.stage);
   if (stage == party.told.stage && (stage != done || party.told.abstains == abstains_))
     return std::nullopt;
   return party.told = marker_for(stage);

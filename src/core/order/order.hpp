@@ -91,8 +91,8 @@ class Order {
 
   // While this is false, no marker is due to anybody.
   [[nodiscard]] bool may_owe_markers() const { return may_owe_markers_; }
-  // Whether the table and the holds have no more news in store. Only then is any stage finished.
-  void set_may_finish(bool may_finish) { may_finish_ = may_finish; }
+  // The first stage for which the table or the holds have news in store. It is not yet finished.
+  void set_unfinished(Stage stage) { unfinished_ = stage; }
   // What must go ahead of a round, and what must follow it. `is_behind` says that routes which are
   // free to go have yet to be written for that neighbor.
   std::optional<Marker> before_round(Slot slot, bool is_behind);
@@ -183,11 +183,11 @@ class Order {
   std::vector<Party> parties_;  // by slot
   Stage closed_ = Stage::done;
   Stage closed_from_outside_ = Stage::done;  // by others than colleagues
+  Stage unfinished_ = Stage::done;
   std::uint8_t hops_up_ = 0;
   std::uint8_t hops_down_ = 0;
   bool has_losses_ = false;
   bool abstains_ = false;
-  bool may_finish_ = true;
   bool is_in_wave_ = false;
   Instant waited_at_ = Instant::min();
   bool may_owe_markers_ = false;

@@ -33,10 +33,21 @@ void Exporter::keep_order(const Circumstances& circumstances) {
 }
 
 // Otherwise a route could leave after "done". Lone changes are no part of the wave.
-bool Exporter::may_say_done() const {
-  return is_table_complete_ && !installer_.has_changes() && !waits_.defers_all() &&
-         !waits_.is_behind() && holds_.active().is_within(gates_.lone()) &&
-         waits_.has_kernel_answered_all_but(gates_.lone());
+Stage Exporter::first_unfinished_stage() const {
+  if (!is_table_complete_ || installer_.has_changes() || waits_.defers_all() ||
+      waits_.is_behind() || !waits_.has_kernel_answered_all_but(gates_.lone()))
+    return Stage::below;
+  // A backup from above is no news for the way up. If that waited for it, the backup's question
+  // could reach a provider that answers only when we are done. A stay has no cause.
+  Stage first = Stage::done;
+  holds_.active().go_round(no_row, [&](RowId row) {
+    if (gates_.lone().has(row)) return true;
+    const bool goes_up =
+        holds_.cause(row) == Holds::Cause::none || gates_.is_from_below(table_.rows[row].installed);
+    first = goes_up ? Stage::below : Stage::above;
+    return !goes_up;
+  });
+  return first;
 }
 
 }  // namespace kestrel

@@ -122,11 +122,25 @@ TEST_P(EachSeed, AnUpgradeInTheMiddleOfAWaveLeavesNobodyWaiting) {
   mesh.net.settle();
 }
 
+TEST_P(EachSeed, ACycleOfProvidersCostsALargeLossAtMostTwoSeconds) {
+  Ladder plain{GetParam(), all_is_large};
+  Ladder mesh{GetParam(), all_is_large};
+  mesh.net.sell_transit(20, 2);
+  for (Ladder* one : {&plain, &mesh}) {
+    for (unsigned number = 1; number <= 100; ++number) {
+      for (const RouterIndex router : {Ladder::last - 1, Ladder::last})
+        one->net.originate(router, prefix_of(Ladder::members - 1, number));
+    }
+    one->net.settle();
+  }
+  EXPECT_LE(mesh.lose_the_last_member() - plain.lose_the_last_member(), 2s);
+}
+
 TEST_P(EachSeed, AWaveInACycleOfProvidersEnds) {
   Ladder mesh{GetParam(), all_is_large};
   mesh.net.sell_transit(20, 2);
   mesh.net.settle();
-  EXPECT_LT(mesh.lose_the_last_member(), 2500ms);
+  EXPECT_LE(mesh.lose_the_last_member(), 2s);
 
   mesh.net.advance(5s);
   const std::uint64_t waves = mesh.net.total().waves;
@@ -162,8 +176,8 @@ struct Carrier : testing::Test {
   }
 
   // Each has more communities than a label holds, and so a row of its own.
-  void announce_many(RouterIndex router, unsigned round = 0) {
-    for (unsigned number = 1; number <= 40; ++number) {
+  void announce_many(RouterIndex router, unsigned round = 0, unsigned count = 40) {
+    for (unsigned number = 1; number <= count; ++number) {
       Communities communities{community(round, number)};
       for (unsigned more = 0; more < 32; ++more)
         communities.push_back(community(1000 + number, more));
@@ -306,6 +320,48 @@ TEST_F(Carrier, NoAnswerVouchesForARouteWhoseWithdrawalWaits) {
   const auto has_changed = [&] { return net.path(watcher, prefix_of(shop, 1)).size() != 2; };
   EXPECT_GT(time_until(has_changed), 500ms);
   EXPECT_FALSE(net.route(watcher, prefix_of(shop, 1)));
+}
+
+// The carrier asks the reflector about its backup, and that asks the carrier's own provider.
+TEST_F(Carrier, AQuestionThroughARouterWithNoPartKeepsNoProviderWaiting) {
+  const auto [reflector, client] = net.add_members(Asn{700}, Asn{700});
+  net.join(reflector, client);
+  net.edit(reflector, client).reflector_client = true;
+  net.sell_transit(top, reflector);
+  net.sell_transit(reflector, carrier);
+  net.sell_transit(top, shop);
+  net.edit(carrier, top).imports = {{.preference = 1}};
+  net.settle();
+  announce_many(shop);
+  net.settle();
+  net.node(shop).withdraw_all();
+
+  const auto is_gone = [&] {
+    return !net.route(reader, prefix_of(shop, 1)) && !net.route(left, prefix_of(shop, 1));
+  };
+  EXPECT_LT(time_until(is_gone), 300ms);
+}
+
+// Routes from standard BGP leave in UPDATEs, which so many recipients share. The monitor checks
+// what each of them holds at "done".
+TEST_F(Carrier, NoMarkerOvertakesTheRoutesThatManyRecipientsShare) {
+  std::vector<RouterIndex> customers;
+  for (unsigned asn = 701; asn <= 712; ++asn) {
+    customers.push_back(net.add_router(Asn{asn}));
+    net.sell_transit(carrier, customers.back());
+  }
+  net.edit(right, carrier).route_groups = false;
+  net.settle();
+  stall(left);
+  announce_many(right, 0, 200);
+  net.advance(100ms);
+  ASSERT_FALSE(net.route(customers.back(), prefix_of(right, 200)));
+  const std::uint64_t waves = net.total().waves;
+
+  net.advance(2s);
+  EXPECT_GE(net.total().waves, waves + customers.size());
+  for (const RouterIndex customer : customers)
+    EXPECT_TRUE(net.route(customer, prefix_of(right, 200)));
 }
 
 TEST(Order, TheMonitorFindsARouterThatIsDoneTooSoon) {

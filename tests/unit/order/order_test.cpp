@@ -104,10 +104,25 @@ TEST_F(OrderTest, DoneWaitsForTheRoutesTheTableAndTheHolds) {
   EXPECT_EQ(order.closed(), below);
   EXPECT_EQ(closed_after(), done);
   EXPECT_FALSE(order.after_round(provider, true));
-  order.set_may_finish(false);
+  order.set_unfinished(below);
   EXPECT_THAT(round_for(provider), IsEmpty());
-  order.set_may_finish(true);
+  order.set_unfinished(done);
   EXPECT_THAT(round_for(provider), ElementsAre(done));
+}
+
+TEST_F(OrderTest, NewsThatIsHeldForTheWayDownKeepsNoProviderWaiting) {
+  order.hear(customer, {up});
+  closed_after();
+  for (const Slot slot : {provider, colleague, other_customer}) round_for(slot);
+  order.hear(customer, {done});
+  closed_after();
+
+  order.set_unfinished(above);
+  EXPECT_THAT(round_for(provider), ElementsAre(done));
+  EXPECT_THAT(round_for(colleague), ElementsAre(above));
+  EXPECT_THAT(round_for(other_customer), IsEmpty());
+  order.set_unfinished(done);
+  EXPECT_THAT(round_for(other_customer), ElementsAre(done));
 }
 
 TEST_F(OrderTest, AWaveThatComesInOneReadIsMarkedOnlyWhereItHasRoutes) {
