@@ -133,6 +133,16 @@ void SimulatedExchange::filter_bfd(RouterIndex one, RouterIndex other, bool is_f
   update_bfd(one);
 }
 
+void SimulatedExchange::find_fault(RouterIndex one, RouterIndex other, LinkFault fault) {
+  narrate(world_, "r{} and r{} find their link {}", one, other, code_of(fault));
+  network_.cable(one, other).bfd->found_fault_at = world_.now();
+  LinkReading reading;
+  reading.found.add(fault);
+  const auto tell = [&](Neighbor& it) { it.take_reading(reading, world_.now()); };
+  node(one).operate(other, tell);
+  node(other).operate(one, tell);
+}
+
 void SimulatedExchange::update_bfd(RouterIndex router) {
   for (const auto& [neighbor, plan] : node(router).blueprint().neighbors) {
     Cable& cable = network_.cable(router, neighbor);

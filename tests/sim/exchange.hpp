@@ -60,6 +60,8 @@ class SimulatedExchange {
   void reset_link(RouterIndex one, RouterIndex other);
   // Only BFD's packets are lost, which is no excuse for anything.
   void filter_bfd(RouterIndex one, RouterIndex other, bool is_filtered);
+  // Both ends find it among BFD's packets, once.
+  void find_fault(RouterIndex one, RouterIndex other, LinkFault fault);
   // For good, as on a starved host.
   void rest_bfd(RouterIndex one, RouterIndex other) {
     network_.cable(one, other).bfd->rests = true;

@@ -93,6 +93,7 @@ struct NeighborConfig {
   std::uint16_t bfd_port = 0;                // the neighbor's, if not the standard one
   std::optional<Milliseconds> bfd_interval;  // if not the usual one
   std::uint8_t bfd_multiplier = 3;
+  bool avoid_poor_link = true;
   std::optional<std::uint32_t> max_prefixes;
   PerFamily<std::optional<std::uint32_t>> max_prefixes_of;
   // A customer's, if nothing else says what it may send. See docs/configuration.md.

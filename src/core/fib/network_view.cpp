@@ -77,6 +77,7 @@ void NetworkView::remove_link(unsigned index) {
   set_link({.index = index});
   links_.erase(index);
   rp_filters_.erase(index);
+  forwarding_.remove_link(index);
   std::erase_if(routes_, [&](const OtherRoute& route) { return route.gateway.interface == index; });
   for (const Family family : all_families) set_skips_dead_routes(family, index, false);
   const auto is_on_it = [&](const LinkAddress& address) { return address.interface == index; };
@@ -250,6 +251,7 @@ void NetworkView::take_routes_from(NetworkView other) {
   links_in_multipath_ = std::move(other.links_in_multipath_);
   skipping_dead_routes_ = std::move(other.skipping_dead_routes_);
   rp_filters_ = std::move(other.rp_filters_);
+  forwarding_ = std::move(other.forwarding_);
   find_routes_on_dead_links();
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "core/base/time.hpp"
+#include "core/fib/forwarding_switches.hpp"
 #include "core/fib/requests.hpp"
 
 namespace kestrel {
@@ -137,6 +138,8 @@ class NetworkView {
   // The setting `ignore_routes_with_linkdown`. Returns whether that is news.
   bool set_skips_dead_routes(Family family, unsigned interface, bool skips);
   void set_rp_filter(unsigned interface, RpFilter mode) { rp_filters_[interface] = mode; }
+  ForwardingSwitches& forwarding() { return forwarding_; }
+  [[nodiscard]] const ForwardingSwitches& forwarding() const { return forwarding_; }
   // Puts first, among the routes of one metric, the one that Linux picks for a contested prefix.
   void settle_contest(const Prefix& prefix, const Question& ask);
   void set_nexthop(NexthopId id, OtherNexthop nexthop) { nexthops_[id] = std::move(nexthop); }
@@ -278,6 +281,7 @@ class NetworkView {
   PerFamily<std::vector<RoutingRule>> rules_;
   std::set<std::pair<Family, unsigned>> skipping_dead_routes_;
   std::map<unsigned, RpFilter> rp_filters_;
+  ForwardingSwitches forwarding_;
   Instant next_expiry_ = never;
   std::set<std::uint8_t> expiring_protocols_;
   // These spare scans of all routes, and may say too much.

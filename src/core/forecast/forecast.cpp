@@ -220,6 +220,7 @@ ImportProfile Forecast::import_profile(const SessionFate& fate, Slot source, con
   const ImportProfile& running = router_.import_profile(source);
   ImportProfile profile = make_import_profile(settings_, *fate.successor, source, link, agreement,
                                               fate.neighbor->is_draining(), running.linger);
+  profile.is_poor = fate.neighbor->is_poor_under(*fate.successor);
   profile.is_quarantined =
       running.is_quarantined && !has_a_higher_limit(*fate.successor, fate.neighbor->config());
   return profile;

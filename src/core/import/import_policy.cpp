@@ -223,6 +223,20 @@ bool drain(const ImportProfile& profile, const Attributes& received, Assessment&
   return assessment.linger != Linger::for_our_routers;
 }
 
+// For a poor link. A route that may go to everyone keeps its preference, since one that took its
+// place might not, and our providers would then lose the prefix. Any other only has to stay above
+// a drained route.
+void demote(const ImportProfile& profile, Attributes& route, Assessment& assessment) {
+  constexpr std::size_t prepends = 5;
+  constexpr std::uint32_t divisor = 50;
+  if (profile.relationship == customer ||
+      (profile.relationship == sibling && !route.only_to_customer)) {
+    route.path.insert(route.path.begin(), prepends, Asn{route.path.front()});
+  } else {
+    assessment.preference = std::min(assessment.preference, 1 + assessment.preference / divisor);
+  }
+}
+
 }  // namespace
 
 const char* to_string(Rejection rejection) {
@@ -302,6 +316,7 @@ const Attributes& ImportPolicy::apply_filter(const ImportProfile& profile,
   }
   assessment.preference = filtered_.local_pref.value_or(assessment.preference);
   filtered_.local_pref = received.local_pref;
+  if (profile.is_poor && !assessment.is_blackhole_request) demote(profile, filtered_, assessment);
   const Attributes& effective = verdict.accepted && filtered_ != received ? filtered_ : received;
   // No installed path has our own AS, whatever a filter does to it.
   if (has_own_as(profile, effective)) assessment.rejection = Rejection::own_as;
@@ -350,7 +365,7 @@ Offer::Words ImportPolicy::judge(const ImportProfile& profile, const Attributes&
   const bool is_stripped =
       !received.opaque.empty() && profile.relationship != internal && !may_enter_the_as(received);
   if (assessment.rejection == Rejection::none &&
-      (profile.filter || profile.draining || is_stripped ||
+      (profile.filter || profile.draining || profile.is_poor || is_stripped ||
        (is_ours_ && profile.may_pass_foreign_tags))) {
     effective = &apply_filter(profile, received, prefix_class, assessment);
     has_well_known = std::ranges::any_of(effective->communities, is_well_known);

@@ -26,6 +26,9 @@ bool is_request(Offer offer, const Attributes& route) {
          (offer.source() == local_slot && route.has(Community::blackhole));
 }
 
+// Its packets are for another host. So are those of the default route that we make up.
+bool is_transit(Assessment route) { return route.source != local_slot || route.preference == 0; }
+
 // Its border has not lowered it, so we rank it by its LOCAL_PREF, and so must our clients.
 bool has_unheeded_shutdown(Offer offer) {
   return offer.assessment().preference != 0 &&
@@ -83,6 +86,8 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.replaced_as,
                       of.removes_meds,
                       of.draining,
+                      of.forwards.ipv4,
+                      of.forwards.ipv6,
                       of.asks_to_linger,
                       of.four_byte_as,
                       of.extended_next_hop,
@@ -153,7 +158,12 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
                               : rewrite_for_internal(route, source, profile, prefix_class);
   if (route.assessment().is_served) remove_reasons(attributes_, profile.own_asn);
   if (was_request) mark_request(attributes_, route, profile.relationship == internal);
-  return finish_next_hop(verdict, family, profile);
+  const Verdict last = finish_next_hop(verdict, family, profile);
+  if (!profile.forwards[family] && last.accepted && !keeps_next_hop_ && !was_request &&
+      profile.relationship != collector && is_transit(route.assessment())) [[unlikely]] {
+    return {false, "this host does not forward packets of its family"};
+  }
+  return last;
 }
 
 inline Verdict ExportedRoute::finish_next_hop(Verdict verdict, Family family,

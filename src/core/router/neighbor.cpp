@@ -166,6 +166,7 @@ ImportProfile Neighbor::import_profile(Slot slot, const Link& link, const Agreem
   ImportProfile profile =
       make_import_profile(parts_.settings, config_, slot, link, agreement, draining_, linger_);
   profile.is_quarantined = quarantine_.is_in_force();
+  profile.is_poor = is_poor();
   if (profile.relationship != Relationship::internal) return profile;
   profile.note_unclaimed = [this](const Attributes& route) {
     if (unclaimed_.note(route)) log_unclaimed_routes();
@@ -230,6 +231,7 @@ Bytes Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
 void Neighbor::set_heartbeat(Heartbeat heartbeat, Instant now) {
   judge_.set_heartbeat(heartbeat, now);
   if (heartbeat == Heartbeat::heard) life_.note_alive(now);
+  has_heard_bfd_ |= heartbeat == Heartbeat::heard;
   if (judge_.wants_look(now) || now >= life_.deadline()) timers_changed();
 }
 
@@ -243,6 +245,7 @@ void Neighbor::set_bfd_silence(Instant since, Instant now) {
 
 Instant Neighbor::run_timers(Instant now) {
   Instant next = session_.run_timers(now);
+  next = std::min(next, review_quality(now));
   if (help_) next = std::min(next, review_help(now));
   Connection* connection = session_.established();
   if (connection != nullptr && !is_session_logged_) {  // or the log's last word would stay "down"
@@ -271,6 +274,8 @@ Instant Neighbor::run_timers(Instant now) {
     life_.look(parts_.host.health(connection->id), terms_of(*connection), now);
   }
   if (link_state() != before) report_link(before, now);
+  follow_silence(judge_.is_suspect() && !judge_.is_on_probation(), now);
+  next = std::min(next, review_quality(now));
   const bool is_hasty =
       judge_.wants_keepalives() || has_slow_bfd(config_) || connection->has_probed();
   return std::min({next, judge_.deadline(), life_.deadline(),
@@ -409,6 +414,8 @@ Source Neighbor::source_for(const Connection& connection, Instant last_heard) co
 void Neighbor::join_table(Instant last_heard) {
   Connection& connection = *session_.established();
   Source source = source_for(connection, last_heard);
+  history_.is_kestrel = connection.agreement.theirs.is_from_kestrel();
+  history_.path_mtu = parts_.host.health(connection.id).path_mtu;
   if (KernelTable* kernel = parts_.rib.kernel(); kernel != nullptr && help_) {
     kernel->neighbor_returned(config_.session.address);
   } else if (kernel != nullptr) {
@@ -462,6 +469,7 @@ void Neighbor::session_lost(Instant now) {
   const bool was_cut = link_state() == SourceState::suspect ||
                        (is_suspect() && session_.established()->ending.is_ours);
   if (ending.is_path_dead && !is_suspect()) report_loss(now);
+  note_ending(ending, now);
   judge_ = {};
   life_ = {};
   reading_ = {};

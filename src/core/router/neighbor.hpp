@@ -9,6 +9,7 @@
 #include "core/router/catalog_reader.hpp"
 #include "core/router/life_watch.hpp"
 #include "core/router/link_judge.hpp"
+#include "core/router/link_quality.hpp"
 #include "core/router/penalty.hpp"
 #include "core/router/profiles.hpp"
 #include "core/router/quarantine.hpp"
@@ -31,6 +32,7 @@ inline std::uint32_t prefix_limit(const NeighborConfig& config) {
 bool have_same_limits(const NeighborConfig& one, const NeighborConfig& other);
 bool forbids(const NeighborConfig& config, const Offence& offence);
 std::string too_many_origins(std::uint64_t limit);
+bool avoids_poor_link(const NeighborConfig& config);
 
 struct LimitUse {
   std::size_t received = 0;
@@ -62,6 +64,8 @@ class NeighborObserver {
   virtual void link_judged(const Neighbor& /*neighbor*/) {}
   // It stays suspect, but has come to be taken for cut, or has ceased to be.
   virtual void link_regraded(const Neighbor& /*neighbor*/) {}
+  // Its faults have made its link poor, or no longer do.
+  virtual void link_rated(const Neighbor& /*neighbor*/) {}
   // It has gained its first reflector client, or lost its last.
   virtual void reflecting_changed(const Neighbor& /*neighbor*/) {}
   // Every UPDATE, whatever becomes of it, is in one of these: its body, or several whole messages.
@@ -99,12 +103,15 @@ struct RouterParts {
 struct NeighborHistory {
   std::uint64_t established_count = 0;
   Asn asn{};  // in its last session
+  bool is_kestrel = false;  // likewise
+  std::uint32_t path_mtu = 0;  // when that began
   std::optional<Instant> last_up;
   std::optional<Instant> last_down;
   std::uint64_t drains = 0;
   std::uint64_t graceful_restarts = 0;
   std::uint64_t suspicions = 0;
   std::optional<Instant> last_suspect;
+  std::uint64_t times_poor = 0;
   std::uint64_t updates_received = 0;
   OutputCounters sent;
 
@@ -117,6 +124,7 @@ struct NeighborHistory {
     archive("graceful restarts?", graceful_restarts);
     archive("suspicions?", suspicions);
     archive("last suspect?", last_suspect);
+    archive("times poor?", times_poor);
     archive("updates received?", updates_received);
     archive("updates sent?", sent.updates);
     archive("prefixes sent?", sent.prefixes);
@@ -155,6 +163,7 @@ class Neighbor : private SessionListener {
   void set_bfd_silence(Instant since, Instant now);
   void set_bfd_state(const char* state) { bfd_state_ = state; }
   void set_bfd_times(BfdTimes times) { bfd_times_ = times; }
+  void take_reading(const LinkReading& reading, Instant now);
   // Of some other link. The neighbor has not told us of it.
   void follow_loss(Loss loss, Instant now);
   [[nodiscard]] bool is_working_provider_besides(Asn lost) const;
@@ -172,6 +181,7 @@ class Neighbor : private SessionListener {
     archive("still sending", still_sending_);
     archive("link judge?", judge_);
     archive("life watch?", life_);
+    archive("link quality?", quality_);
   }
 
   [[nodiscard]] Slot slot() const { return slot_; }
@@ -217,6 +227,12 @@ class Neighbor : private SessionListener {
   // Null unless suspect.
   [[nodiscard]] const char* suspect_reason() const;
   [[nodiscard]] const LinkJudge& judge() const { return judge_; }
+  // Its link may have faults and yet not be poor, as on an internal session.
+  [[nodiscard]] const LinkQuality& quality() const { return quality_; }
+  [[nodiscard]] bool is_poor() const { return is_poor_under(config_); }
+  [[nodiscard]] bool is_poor_under(const NeighborConfig& config) const {
+    return quality_.faults().any() && avoids_poor_link(config);
+  }
   // Null without BFD.
   [[nodiscard]] const char* bfd_state() const {
     // It may stay up after a reload.
@@ -306,6 +322,9 @@ class Neighbor : private SessionListener {
   void look_at_link(Connection& connection, Instant now);
   void report_link(SourceState before, Instant now);
   void report_loss(Instant now);
+  void follow_silence(bool is_silent, Instant now);
+  void note_ending(const Connection::Ending& ending, Instant now);
+  Instant review_quality(Instant now);
   void log_malformed(const Update& update, Bytes body);
   void log_start_if_allowed(Instant now);
   void log_session(std::string text);
@@ -318,6 +337,9 @@ class Neighbor : private SessionListener {
   Session session_;
   LinkJudge judge_;
   LifeWatch life_;
+  LinkQuality quality_;
+  bool is_silent_ = false;
+  bool has_heard_bfd_ = false;  // in this session
   std::unique_ptr<RestartHelp> help_;
   std::unique_ptr<ReceivedPaths> paths_;
   Instant noted_keepalive_;

@@ -18,6 +18,7 @@ struct RouterSettings {
   std::function<bool(Slot, const Attributes&)> discards_next_hop;
   std::function<std::shared_ptr<const GuardedPrefixes>(Slot)> guarded_prefixes{};
   MedStance meds;
+  PerFamily<bool> forwards{true, true};  // unless the kernel that has our routes does not
 
   [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
   [[nodiscard]] Speaker self_towards(const SessionConfig& neighbor) const {

@@ -125,6 +125,7 @@ class Router {
  private:
   [[nodiscard]] Neighbor* owner_of(ConnectionId id) const;
   void store_roas(std::shared_ptr<const RoaTable> roas);
+  void follow_forwarding(const NetworkView& host);
   void run_timers(Instant now);
   void spread_losses(Instant now);
   void recover(Instant now);

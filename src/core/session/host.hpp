@@ -56,6 +56,7 @@ struct ConnectionHealth {
   std::uint64_t bytes_received = 0;  // in order, whether or not we have read them
   std::uint32_t segments_received = 0;  // that had bytes
   std::uint32_t segment_size = 0;       // of a full one
+  std::uint32_t path_mtu = 0;
   bool is_reset = false;                // as when the neighbor closes it with our bytes unread
   unsigned timeouts = 0;                // of TCP's, since the last acknowledgement
 };

@@ -141,6 +141,7 @@ class Kestrel : public Make {
                        .prefixes_sent = summary.at("prefixes_sent"),
                        .established = summary.at("established"),
                        .suspect = summary.value("suspect_links", 0UZ),
+                       .poor = summary.value("poor_links", 0UZ),
                        .last_resort_withdrawals = summary.value("last_resort_withdrawals", 0UZ),
                        .settled = summary.at("settled"),
                        .latest_keepalive_ms = summary.at("latest_keepalive_ms"),

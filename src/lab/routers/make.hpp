@@ -42,6 +42,7 @@ struct Status {
   std::uint64_t prefixes_sent = 0;
   std::size_t established = 0;
   std::size_t suspect = 0;  // of those
+  std::size_t poor = 0;     // likewise
   std::uint64_t last_resort_withdrawals = 0;
   bool settled = true;
   double latest_keepalive_ms = 0;

@@ -42,6 +42,7 @@ bool Verification::looks_final(RouterIndex router) const {
   return view.has_settled && view.asked > std::max(since_, view.active) + silence &&
          in_use <= usable_sessions_[router] && in_use + lossy >= usable_sessions_[router] &&
          (may_be_suspect || view.status.suspect <= lossy) &&
+         view.status.poor <= lossy + view.status.suspect &&
          (!oracle_ || latitude_ || !view.status.routes ||
           view.status.routes == oracle_->route_count(router));
 }

@@ -39,6 +39,7 @@ std::optional<Packet> Packet::decode(Bytes bytes) {
   if ((flags & (authentication_flag | multipoint_flag)) != 0) return {};
   if (packet.multiplier == 0 || packet.my_discriminator == 0) return {};
   if (packet.your_discriminator == 0 && packet.state > State::down) return {};
+  packet.tally = Tally::decode(bytes.subspan(length));
   return packet;
 }
 

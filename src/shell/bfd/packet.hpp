@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/base/bytes.hpp"
+#include "shell/bfd/tally.hpp"
 
 namespace kestrel::bfd {
 
@@ -35,6 +36,7 @@ struct Packet {
   std::uint32_t your_discriminator = 0;
   Microseconds desired_transmit{};
   Microseconds required_receive{};
+  std::optional<Tally> tally{};  // it follows the packet, and encode() leaves it out
 
   // Nothing for a packet that RFC 5880 §6.8.6 says to discard.
   static std::optional<Packet> decode(Bytes bytes);

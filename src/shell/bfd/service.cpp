@@ -147,6 +147,12 @@ void Service::read_news() {
   silence(news_bell_);
   const std::shared_ptr<const Setup> setup = latest_;  // a report may lead to a new one
   for (const auto& [name, mailbox] : setup->mailboxes) {
+    if (mailbox->has_reading.exchange(false)) {
+      const float loss = mailbox->loss;
+      report_({.name = name,
+               .reading = LinkReading{loss < 0 ? std::nullopt : std::optional{loss},
+                                      {mailbox->faults.exchange(0)}}});
+    }
     if (!mailbox->has_news.exchange(false)) continue;
     report_({name,
              mailbox->state,
@@ -226,6 +232,13 @@ void Service::tell(const Change& change) {
   const auto found = setup_->mailboxes.find(change.name);
   if (found == setup_->mailboxes.end()) return;
   Mailbox& mailbox = *found->second;
+  if (change.reading) {
+    mailbox.loss = change.reading->loss.value_or(-1);
+    mailbox.faults |= change.reading->found.bits;
+    mailbox.has_reading = true;
+    eventfd_write(news_bell_.get(), 1);
+    return;
+  }
   mailbox.alarm_time = change.times.alarm;
   mailbox.detection_time = change.times.detection;
   mailbox.expiry_time = change.times.expiry;

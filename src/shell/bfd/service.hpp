@@ -81,6 +81,9 @@ class Service {
     std::atomic<Duration> expiry_time{};
     std::atomic<Instant> failed_at;
     std::atomic<Failure> failure;
+    std::atomic<bool> has_reading;
+    std::atomic<float> loss;  // negative if unknown
+    std::atomic<std::uint8_t> faults;
   };
   struct Setup {
     std::vector<Peer> peers;

@@ -106,7 +106,7 @@ void attach_source(msghdr& message, const Address& source) {
 // Room for one packet.
 struct Slot {
   std::array<std::uint8_t, 64> payload;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
+  alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec)) +
                                         CMSG_SPACE(sizeof(in6_pktinfo))> control;
   SocketAddress source;
   iovec part;
@@ -124,7 +124,9 @@ Duration read_details(msghdr& message, Envelope& envelope) {
   timespec stamp{};
   for (cmsghdr* detail = CMSG_FIRSTHDR(&message); detail != nullptr;
        detail = CMSG_NXTHDR(&message, detail)) {
-    if (detail->cmsg_level == SOL_SOCKET) {
+    if (detail->cmsg_level == SOL_SOCKET && detail->cmsg_type == SO_RXQ_OVFL) {
+      envelope.drops = value_in<std::uint32_t>(*detail);
+    } else if (detail->cmsg_level == SOL_SOCKET) {
       std::memcpy(&stamp, CMSG_DATA(detail), sizeof(stamp));
     } else if (detail->cmsg_level == IPPROTO_IP && detail->cmsg_type == IP_PKTINFO) {
       const auto arrival = value_in<in_pktinfo>(*detail);
@@ -190,6 +192,7 @@ Sockets::Sockets(const std::vector<Peer>& peers, const Sockets& earlier) {
   for (const auto& [key, socket] : sockets_) {
     const bool is_open_to_others = socket.can_yield || (key.neighbor && key.local.port != 0);
     set_option(socket.descriptor->get(), SOL_SOCKET, SO_REUSEADDR, is_open_to_others ? 1 : 0);
+    if (!key.only_sends) set_option(socket.descriptor->get(), SOL_SOCKET, SO_RXQ_OVFL, 1);
   }
 }
 
@@ -348,12 +351,18 @@ void Sockets::send(const Peer& peer, std::uint16_t port, const Packet& packet) c
   const auto socket = sockets_.find(sender_for(peer));
   if (socket == sockets_.end()) return;
   auto bytes = packet.encode();
-  iovec part{bytes.data(), bytes.size()};
+  auto tally = packet.tally.value_or(Tally{}).encode();
+  static std::array<std::uint8_t, largest_probe> padding{};
+  const std::size_t headers = peer.address.family() == Family::ipv4 ? 20 + 8 : 40 + 8;
+  std::array parts{iovec{bytes.data(), bytes.size()}, iovec{tally.data(), tally.size()},
+                   iovec{padding.data(), peer.large_probe - headers - bytes.size() - tally.size()}};
+  const std::size_t without_padding = packet.tally ? 2 : 1;
+  const bool is_large = packet.tally && packet.tally->is_large;
   SocketAddress destination{{peer.address, port}, peer.interface};
   msghdr message{.msg_name = destination.get(),
                  .msg_namelen = destination.size,
-                 .msg_iov = &part,
-                 .msg_iovlen = 1};
+                 .msg_iov = parts.data(),
+                 .msg_iovlen = is_large ? parts.size() : without_padding};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in6_pktinfo))> control{};
   if (peer.source) {
     message.msg_control = control.data();
@@ -361,6 +370,9 @@ void Sockets::send(const Peer& peer, std::uint16_t port, const Packet& packet) c
     attach_source(message, *peer.source);
   }
   // A failure to send is just the kind of fault that the neighbor's timer is there to find.
+  if (sendmsg(socket->second.descriptor->get(), &message, 0) >= 0 || errno != EMSGSIZE) return;
+  // The MTU has fallen, and Linux knows it. So it tells senders too, and nothing is lost silently.
+  message.msg_iovlen = without_padding;
   sendmsg(socket->second.descriptor->get(), &message, 0);
 }
 

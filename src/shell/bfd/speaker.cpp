@@ -185,6 +185,8 @@ void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant arrival) {
   if (entry->single_hop != envelope.single_hop && packet->your_discriminator == 0 &&
       packet->state == State::down)
     return;
+  if (packet->tally) entry->gauge.receive(*packet->tally, envelope.drops, arrival);
+  if (packet->tally && packet->tally->is_probe) return;
   if (before != State::up) {
     entry->first_heard = std::min(entry->first_heard, arrival);
     if (!entry->is_hailed && arrival < entry->first_heard + entry->peer.head_start_of_bgp) return;
@@ -210,7 +212,24 @@ Instant Speaker::advance(Instant now) {
     report_change(entry, before, now);
     next_check = std::min(next_check, entry.session.next_silence_check());
   }
-  return std::min(next_check, next_transmission());
+  return std::min({next_check, next_transmission(), run_gauges(now)});
+}
+
+// A link whose BFD rests has an end that lacks processor time, and gets no more work.
+Instant Speaker::run_gauges(Instant now) {
+  Instant next = never;
+  ++first_in_turn_;
+  for (std::size_t i = 0; i < entries_.size(); ++i) {
+    Entry& entry = entries_[(first_in_turn_ + i) % entries_.size()];
+    entry.gauge.set_on(entry.peer.is_gauged && entry.session.state() == State::up &&
+                       !entry.session.times().is_at_rest());
+    while (const auto probe = entry.gauge.poll_probe(turns_, entry.peer.large_probe != 0, now))
+      send_(entry.peer, entry.destination_port(), *probe);
+    next = std::min(next, entry.gauge.next_probe());
+    if (const auto reading = entry.gauge.take_reading(now); reading && entry.forget_at == never)
+      report_({.name = entry.peer.name, .reading = reading});
+  }
+  return next;
 }
 
 Instant Speaker::next_transmission() const {
@@ -259,7 +278,8 @@ std::uint32_t Speaker::discriminator_for(const Peer& peer) {
 void Speaker::transmit(Entry& entry, Instant now) {
   if (!entry.is_running()) return;
   entry.session.set_resting(is_resting_ && entry.peer.is_optional);
-  while (const std::optional<Packet> packet = entry.session.poll_transmit(now)) {
+  while (std::optional<Packet> packet = entry.session.poll_transmit(now)) {
+    entry.gauge.stamp(*packet, now);
     send_(entry.peer, entry.destination_port(), *packet);
     jitter_ = std::uniform_real_distribution{0.7, 1.0}(random_);  // late, for fewer packets
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/base/address.hpp"
+#include "shell/bfd/gauge.hpp"
 #include "shell/bfd/session.hpp"
 
 namespace kestrel::bfd {
@@ -15,6 +16,7 @@ namespace kestrel::bfd {
 inline constexpr std::uint16_t single_hop_port = 3784;  // RFC 5881
 inline constexpr std::uint16_t multihop_port = 4784;    // RFC 5883
 inline constexpr int full_ttl = 255;
+inline constexpr std::uint16_t largest_probe = 1500;  // the Internet carries no larger packets
 
 struct Peer {
   std::string name;
@@ -36,6 +38,8 @@ struct Peer {
   Seconds head_start_of_bgp{};
   // Ours, if a later process must be able to name the session. Its highest bit is set.
   std::optional<std::uint32_t> lasting_discriminator;
+  bool is_gauged = false;
+  std::uint16_t large_probe = 0;  // the size of such an IP packet, or 0 for none
 
   void carry(auto& archive) {
     archive("name", name);
@@ -70,6 +74,7 @@ struct Envelope {
   int ttl = 0;
   std::optional<Address> destination{};
   std::uint16_t port = 0;  // ours
+  std::uint32_t drops = 0;  // by our socket, before it
 };
 
 enum class Failure : std::uint8_t { none, silence, declared_down };
@@ -82,6 +87,7 @@ struct Change {
   Heartbeat heartbeat = Heartbeat::absent;
   Instant silent_since = never;
   BfdTimes times{};
+  std::optional<LinkReading> reading{};  // if it is set, nothing else is but the name
 
   // Whether it must end a BGP session that began at `since`.
   [[nodiscard]] bool ends_session(Instant since) const;
@@ -130,6 +136,7 @@ class Speaker {
     Instant reported_silence = never;
     BfdTimes reported_times{};
     std::uint16_t port_while_up = 0;  // one that works, from before a reload
+    Gauge gauge{};
 
     [[nodiscard]] std::uint16_t destination_port() const {
       if (port_while_up != 0) return port_while_up;
@@ -159,6 +166,7 @@ class Speaker {
   void index_entries();
   std::uint32_t discriminator_for(const Peer& peer);
   void transmit(Entry& entry, Instant now);
+  Instant run_gauges(Instant now);
   void report_change(Entry& entry, State before, Instant now);
 
   std::minstd_rand random_;
@@ -169,6 +177,8 @@ class Speaker {
   Instant ports_ours_at_ = never;
   double jitter_ = 0;
   bool is_resting_ = false;
+  Gauge::Turns turns_;
+  std::size_t first_in_turn_ = 0;
 };
 
 }  // namespace kestrel::bfd

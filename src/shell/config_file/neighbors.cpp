@@ -46,6 +46,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "bfd_port",
     "bfd_interval_ms",
     "bfd_multiplier",
+    "avoid_poor_link",
     "max_prefixes",
     "max_prefixes_ipv4",
     "max_prefixes_ipv6",
@@ -233,6 +234,7 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
   if (const auto value = section.find("bfd_multiplier")) {
     neighbor.bfd_multiplier = value->number<std::uint8_t>(2);
   }
+  neighbor.avoid_poor_link = section.flag("avoid_poor_link", true);
   if (const auto value = section.find("max_prefixes")) {
     neighbor.max_prefixes = value->number<std::uint32_t>(1);
   }

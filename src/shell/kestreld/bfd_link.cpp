@@ -70,6 +70,14 @@ std::uint32_t lasting_discriminator(const Config& config, const NeighborConfig& 
   return static_cast<std::uint32_t>(std::hash<std::string>{}(key)) | 1U << 31U;
 }
 
+// The loopback drops no packet for its size.
+std::uint16_t large_probe_for(const Neighbor& neighbor) {
+  constexpr std::uint32_t smallest_worth_trying = 576;
+  const std::uint32_t mtu = neighbor.history().path_mtu;
+  if (mtu < smallest_worth_trying || neighbor.config().session.address.is_loopback()) return 0;
+  return static_cast<std::uint16_t>(std::min<std::uint32_t>(mtu, bfd::largest_probe));
+}
+
 std::pair<Address, std::string> place_of(const Neighbor& neighbor) {
   return {neighbor.config().session.address, neighbor.config().session.interface};
 }
@@ -271,7 +279,9 @@ bfd::Peer BfdLink::peer_for(const Neighbor& neighbor) const {
           .head_start_of_bgp = head_start_of_bgp,
           .lasting_discriminator = may_outlive_us(config) ? std::optional{lasting_discriminator(
                                                                 router_.config(), config)}
-                                                          : std::nullopt};
+                                                          : std::nullopt,
+          .is_gauged = config.avoid_poor_link && neighbor.history().is_kestrel,
+          .large_probe = large_probe_for(neighbor)};
 }
 
 void BfdLink::changed(const bfd::Change& change) {
@@ -280,6 +290,10 @@ void BfdLink::changed(const bfd::Change& change) {
   if (neighbor == nullptr || neighbor->config().name != change.name)  // since configure()
     neighbor = router_.find_neighbor(change.name);
   if (neighbor == nullptr) return;
+  if (change.reading) {
+    neighbor->take_reading(*change.reading, Clock::now());
+    return;
+  }
   neighbor->set_bfd_state(to_string(change.state));
   neighbor->set_bfd_times(change.times);
   // A session that was too slow to give a heartbeat still tells of a silence.

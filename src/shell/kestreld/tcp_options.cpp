@@ -155,6 +155,7 @@ ConnectionHealth health_of(int socket) {
           .bytes_received = info.tcpi_bytes_received,
           .segments_received = info.tcpi_data_segs_in,
           .segment_size = info.tcpi_snd_mss,
+          .path_mtu = info.tcpi_pmtu,
           .is_reset = info.tcpi_state == closed_state,
           .timeouts = info.tcpi_retransmits};
 }

@@ -89,6 +89,19 @@ void add_sessions(Exposition& out) {
                [](const Neighbor& of) { return of.history().sent.updates; });
 }
 
+void add_link_quality(Exposition& out) {
+  out.add_each("neighbor_poor", "1 while its link is avoided for its faults.", &Neighbor::is_poor);
+  out.add_each("neighbor_poor_total", "Times that its link has become poor.",
+               [](const Neighbor& of) { return of.history().times_poor; });
+  out.add_each("neighbor_loss_ratio", "The share of packets that its link loses, if measured.",
+               [](const Neighbor& of) { return of.quality().loss().value_or(0); });
+  for (const LinkFault fault : all_link_faults) {
+    out.add_each(fmt::format("neighbor_link_{}", code_of(fault)),
+                 "1 while that fault counts against its link.",
+                 [=](const Neighbor& of) { return of.quality().faults().has(fault); });
+  }
+}
+
 void add_prefixes(const std::vector<std::size_t>& backlogs, Exposition& out) {
   out.add_each("neighbor_received_prefixes", "Prefixes that it offers.", &Neighbor::received);
   out.add_each("neighbor_accepted_prefixes", "Those that pass import.", &Neighbor::accepted);
@@ -135,6 +148,11 @@ std::string format_metrics(const Router& router, const DaemonHealth& health) {
   }
   if (const KernelTable* kernel = router.kernel()) {
     const KernelTable::Counts counts = kernel->counts(router.route_count());
+    for (const Family family : all_families) {
+      out.add(fmt::format("kernel_forwards_ipv{}", family == Family::ipv4 ? 4 : 6),
+              "0 while forwarding is off, and no transit routes are offered.",
+              router.settings().forwards[family] ? 1 : 0);
+    }
     out.add("kernel_routes", "Routes that the kernel has taken.", counts.routes);
     out.add("kernel_behind_routes", "Routes that it has yet to take.", counts.behind);
     out.add("kernel_refused_routes", "Those of them that it has refused.", counts.refused);
@@ -142,6 +160,7 @@ std::string format_metrics(const Router& router, const DaemonHealth& health) {
             "Routes from before our restart that nobody has offered since.", kernel->leftovers());
   }
   add_sessions(out);
+  add_link_quality(out);
   add_prefixes(router.output().backlogs(), out);
   return std::move(out.text);
 }

@@ -97,6 +97,7 @@ std::optional<Prefix> record(NetworkView& view, const nlmsghdr& message,
       view.set_skips_dead_routes(setting->family, setting->interface, setting->is_on);
     if (const std::optional<RpFilterSetting> setting = read_rp_filter(message))
       view.set_rp_filter(setting->interface, setting->mode);
+    read_forwarding(message, view.forwarding());
   } else if (fib && (type == RTM_NEWROUTE || type == RTM_DELROUTE)) {
     return record_route(view, message, *fib);
   }

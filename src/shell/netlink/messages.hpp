@@ -50,6 +50,7 @@ std::optional<RoutingRule> read_rule(const nlmsghdr& message);
 std::optional<CallersRule> read_callers_rule(const nlmsghdr& message, std::uint32_t table);
 std::optional<LinkdownSetting> read_linkdown_setting(const nlmsghdr& message);
 std::optional<RpFilterSetting> read_rp_filter(const nlmsghdr& message);
+void read_forwarding(const nlmsghdr& message, ForwardingSwitches& switches);
 // One that has just failed to answer ARP or NDP.
 std::optional<Gateway> read_unreachable_gateway(const nlmsghdr& message);
 NexthopMessage read_nexthop(const nlmsghdr& message);

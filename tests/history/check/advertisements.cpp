@@ -67,10 +67,12 @@ void RouterReplay::announce(std::uint32_t feed, Update update) {
     complain(Rule::own_network_in_path, "its own AS was in the path already");
     return;
   }
+  const Source source = is_inside ? source_at_internal_neighbor(scenario_, id_, update) : Source{};
   const Advertisement sent{
       .route = route_of(update.path, update.communities, update.next_hop),
-      .source = is_inside ? source_at_internal_neighbor(scenario_, id_, update) : Source{},
+      .source = source,
       .is_doubted = is_inside && update.preference == 0,
+      .is_demoted = is_demoted(source, update),
       .trail = is_inside ? trail_of(scenario_, id_, update) : Trail{},
       .next_hop_digest = update.next_hop_digest};
   const Window window = window_of(feed, now_);
@@ -110,6 +112,13 @@ void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, Adver
   if (sent.is_doubted && std::ranges::none_of(offers_[prefix], may_be_doubted)) {
     complain(Rule::wrong_attributes, "LOCAL_PREF is 0 with no cut behind", backing.best);
   }
+  const auto explains_it = [&](const Offer& offer) {
+    return backs(offer, sent, link) &&
+           (may_be_poor(offer, window) ||
+            (offer.route == route && (!sent.is_demoted || offer.rank.is_demoted)));
+  };
+  if (backing.offered && std::ranges::none_of(offers_[prefix], explains_it))
+    complain(Rule::wrong_attributes, "it is marked down with no poor link behind", backing.best);
   if (feed_of_link_[link] != feed) return;
   Advertisement& held = advertisement(prefix, link);
   if (held.route == route && held.trail == sent.trail &&

@@ -8,8 +8,9 @@ namespace history {
 namespace {
 
 const char* fault_inside_member(Source source, Asn own, const Update& update) {
-  // The replay judges whether a 0 has its cause.
-  if (update.preference != preference_of(source) && update.preference != 0) {
+  // The replay judges whether a lower one has its cause.
+  if (update.preference != preference_of(source) && update.preference != 0 &&
+      !is_demoted(source, update)) {
     return "its LOCAL_PREF is not that of its source";
   }
   const bool tagged = carries(update.communities, member_tag(own));

@@ -31,11 +31,14 @@ bool RouterReplay::backs(const Offer& offer, const Advertisement& sent, std::siz
        sent.trail.entry != (sessions == 0 ? id_ + 1 : entry)))
     return false;
   if (offer.rank.is_doubted && sent.trail.sessions != 0 && !sent.is_doubted) return false;
+  if (offer.rank.is_demoted && sent.trail.sessions != 0 && !sent.is_demoted && !sent.is_doubted)
+    return false;
   // A client may hear one route directly and through its server, and must tell internal neighbors
   // which.
   const bool source_is_claimed =
       is_client_ && self_.links[link].relation == Relation::internal && !sent.is_doubted;
-  return offer.route == sent.route && (!source_is_claimed || offer.rank.source == sent.source);
+  const bool is_prepended = sent.route != 0 && offer.route_when_poor == sent.route;
+  return (offer.route == sent.route || is_prepended) && (!source_is_claimed || offer.rank.source == sent.source);
 }
 
 bool RouterReplay::is_request(const Offer& offer) const {

@@ -37,6 +37,15 @@ constexpr std::uint32_t preference_of(Source source) {
   return 400 - (100 * std::to_underlying(source));
 }
 
+// Over a poor link, a customer's route is prepended, and any other has this preference.
+constexpr std::size_t prepends_when_poor = 5;
+constexpr std::uint32_t preference_when_poor(Source source) {
+  return (preference_of(source) / 50) + 1;
+}
+inline bool is_demoted(Source source, const Update& update) {
+  return source > Source::customer && update.preference == preference_when_poor(source);
+}
+
 // How a route has travelled inside a member. It is all zero at the router where the route enters.
 struct Trail {
   std::uint16_t entry = 0;  // that router, counted from 1
@@ -54,8 +63,12 @@ struct Rank {
   std::uint16_t link;
   bool is_doubted = false;  // by the internal neighbor that sent it, so its source no longer counts
   Trail trail{};
+  bool is_demoted = false;  // by that neighbor, for a poor link
 
-  [[nodiscard]] std::uint32_t preference() const { return is_doubted ? 0 : preference_of(source); }
+  [[nodiscard]] std::uint32_t preference() const {
+    if (is_doubted) return 0;
+    return is_demoted ? preference_when_poor(source) : preference_of(source);
+  }
   bool operator==(const Rank&) const = default;
   std::strong_ordering operator<=>(const Rank& other) const {
     return std::tuple{other.preference(), path_length, trail, link} <=>
@@ -69,6 +82,7 @@ struct Offer {
   Rank rank;
   Millis from;
   Millis until = forever;
+  RouteId route_when_poor = 0;  // if that could differ
 
   [[nodiscard]] bool stands() const { return until == forever; }
 };

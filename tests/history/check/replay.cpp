@@ -114,7 +114,8 @@ void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
     const auto feed = feed_of_connection[number] = static_cast<std::uint32_t>(feeds_.size());
     feeds_.push_back(
         {index, &connection, &end, surely_up_until(record_, timeline_, id_, link, connection),
-         with_restart(trace_doubts(life, link, connection), record_, life, link, connection)});
+         with_restart(trace_doubts(life, link, connection), record_, life, link, connection),
+         trace_penalties(record_, life, link)});
     if (end.lost != forever) steps.push_back({end_of(end.lost), nullptr, feed, true});
     if (connection.ended() != forever) steps.push_back({end_of(connection.ended()), nullptr, feed});
   }
@@ -234,8 +235,14 @@ void RouterReplay::receive(std::uint32_t feed, const Update& update) {
   if (looped) findings_.count(Tally::looped_offers, update.announced.size());
   const bool has_returned = update.originator == bgp_identifier(id_) ||
                             std::ranges::count(update.clusters, bgp_identifier(id_)) > 0;
-  const Offer offer{admit(self_.links[feeds_[feed].link], update), feed,
-                    rank_of(scenario_, self_, feeds_[feed].link, update), now_};
+  const Link& from = self_.links[feeds_[feed].link];
+  Offer offer{admit(from, update), feed, rank_of(scenario_, self_, feeds_[feed].link, update), now_};
+  if (from.relation == Relation::customer && !feeds_[feed].penalties.all().empty() &&
+      !update.path.empty()) {
+    Update prepended = update;
+    prepended.path.insert(prepended.path.begin(), prepends_when_poor, update.path[0]);
+    offer.route_when_poor = admit(from, prepended);
+  }
   for (const PrefixId prefix : update.announced) {
     end_offer(prefix, feed, false);
     if (!looped && !has_returned) begin_offer(prefix, offer);

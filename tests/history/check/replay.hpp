@@ -27,6 +27,7 @@ class RouterReplay {
     const ConnectionEnd* end = nullptr;  // this router's
     Millis surely_up_until = forever;
     Periods doubts;  // when its offers may be out of use
+    Periods penalties;  // when they may be prepended, or have lost preference
     std::deque<std::pair<std::int64_t, ByteView>> in_transit;
     std::optional<RouteDecoder> heard, said;  // dropped after their last use, to save memory
   };
@@ -45,6 +46,7 @@ class RouterReplay {
     bool by_loss = false;
     Source source{};          // as an internal neighbor was told
     bool is_doubted = false;  // likewise
+    bool is_demoted = false;  // likewise
     Trail trail{};            // likewise
     std::uint16_t next_hop_digest = 0;
     Millis withdrawn = forever;  // if it holds nothing, since when
@@ -141,7 +143,10 @@ class RouterReplay {
     const Feed& feed = feeds_[offer.feed];
     return offer.from < window.since && offer.until > window.until &&
            feed.surely_up_until > window.until &&
-           !feed.doubts.overlaps(window.links_since, window.until);
+           !feed.doubts.overlaps(window.links_since, window.until) && !may_be_poor(offer, window);
+  }
+  [[nodiscard]] bool may_be_poor(const Offer& offer, Window window) const {
+    return feeds_[offer.feed].penalties.overlaps(window.since, window.until);
   }
 
   // tables.cpp

@@ -11,6 +11,7 @@ constexpr std::array<Millis, 3> wait_for_flapping{0, 3'000, 15'000};  // beyond 
 constexpr Millis forgiveness = 15'000;
 constexpr Millis memory_of_flapping = 60'000;
 constexpr Millis time_for_bfd = 4'000;
+constexpr Millis longest_penalty = 45'000;
 
 }  // namespace
 
@@ -25,6 +26,27 @@ Periods trace_doubts(const SessionLife& life, const Link& link, const Connection
     doubts.add({from, life.impossible.advance(until, wait)});
   }
   return doubts;
+}
+
+Periods trace_penalties(const Record& record, const SessionLife& life, const Link& link) {
+  Periods penalties;
+  if (link.relation == Relation::internal || link.relation == Relation::route_server ||
+      link.relation == Relation::client) {
+    return penalties;
+  }
+  // BFD that ends sessions cannot tell a pause or a crash from an outage.
+  const Periods outages =
+      record.settings.bfd ? life.impossible : Periods::join({life.cuts.data(), &life.cuts[1]});
+  std::optional<Millis> healed;
+  for (const auto [from, until] : outages.all()) {
+    if (healed && from - *healed < memory_of_flapping) {
+      penalties.add({from, life.impossible.advance(until, longest_penalty)});
+    } else if (link.relation == Relation::customer) {  // it may be silent, and lack BFD
+      penalties.add({from, life.impossible.advance(until, longest_to_trust)});
+    }
+    healed = until;
+  }
+  return penalties;
 }
 
 bool must_be_suspect(const Timeline& timeline, RouterId router, const Link& link,

@@ -22,7 +22,9 @@ void RouterReplay::judge_sample(const std::vector<TableGroup>& table, Millis beg
     const PathId path = routes_.path_id(group.path);
     const bool looped = is_looped(group.path);
     const auto matches = [&](const Offer& offer) {
-      return routes_.path_id_of(offer.route) == path &&
+      const bool is_prepended = offer.route_when_poor != 0 && may_be_poor(offer, window) &&
+                                routes_.path_id_of(offer.route_when_poor) == path;
+      return (routes_.path_id_of(offer.route) == path || is_prepended) &&
              identifier_of(offer.rank) == group.learned_from;
     };
     for (const PrefixId prefix : group.prefixes) {
@@ -130,7 +132,9 @@ void RouterReplay::judge_final_advertisements(std::size_t link) {
     const bool is_second_best = owed != nullptr && owed != best;
     if (is_second_best) findings_.count(Tally::served_in_place_of_best);
     const Advertisement& held = advertisement(prefix, link);
-    if (owed == nullptr ? held.route == 0 : backs(*owed, held, link) && !held.is_doubted) continue;
+    const bool is_marked_down = held.is_doubted || held.is_demoted ||
+                                (owed != nullptr && held.route == owed->route_when_poor);
+    if (owed == nullptr ? held.route == 0 : backs(*owed, held, link) && !is_marked_down) continue;
     findings_.broke(
         is_second_best ? Rule::path_hidden : Rule::wrong_final_advertisement, now_, [&] {
           return fmt::format("{} has left {} with {} for {}; it owes {}, and its best is {}",

@@ -20,7 +20,7 @@ void wait_until(Exchange& exchange, Millis time) {
   }
 }
 
-// What the router says, unless that is "settled, and every possible session is up".
+// What the router says, unless that is "settled, and every possible session is up and not poor".
 std::optional<std::string> objection_of(const Exchange& exchange, RouterId router) {
   if (!exchange.routers.is_running(router) || !exchange.scenario.routers[router].is_kestrel())
     return std::nullopt;
@@ -33,7 +33,8 @@ std::optional<std::string> objection_of(const Exchange& exchange, RouterId route
       });
   // A host does not know what the others suffer, so there the sessions are left to the checker.
   const bool all_up = exchange.hosts.are_several() || summary.at("established") == possible;
-  if (summary.at("settled") == true && all_up) return std::nullopt;
+  if (summary.at("settled") == true && all_up && summary.value("poor_links", 0) == 0)
+    return std::nullopt;
   return all_up ? summary.dump()
                 : fmt::format("{}, with {} sessions possible", summary.dump(), possible);
 }

@@ -61,6 +61,8 @@ Network::Network(const Scenario& scenario, const std::filesystem::path& folder, 
   }
   while (namespaces_.size() < scenario.routers.size()) {
     namespaces::enter_new_network();
+    write_file("/proc/sys/net/ipv4/ip_forward", "1");
+    write_file("/proc/sys/net/ipv6/conf/all/forwarding", "1");
     namespaces_.push_back(present_network());
   }
   wire_up(folder);

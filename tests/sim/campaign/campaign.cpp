@@ -211,6 +211,7 @@ class Campaign {
       flap(one, other);
     } else if (kind == 6) {
       net_.filter_bfd(one, other, true);
+      net_.find_fault(one, other, LinkFault::lossy);
       undo_later_or_leave([=, this] { net_.filter_bfd(one, other, false); });
     } else if (kind <= 2) {
       net_.cut_one_way(one, other);

@@ -141,6 +141,8 @@ void Features::change_host(RouterIndex router, RouterIndex /*neighbor*/) {
   narrate(net_.world(), "r{}'s host changes", router);
   HostState& host = net_.node(router).edit().host;
   host.has_carrier = !dice_.one_in(5);
+  for (const Family family : all_families)
+    host.forwards[family] = !dice_.one_in(4) || !has_kernel(router);
   for (unsigned changes = dice_.below(4); changes > 0; --changes) {
     // The model's kernel knows nothing of the routes that stay out for a subnet's sake.
     const bool is_subnet = dice_.one_in(2) && !has_kernel(router);

@@ -89,6 +89,7 @@ enum class DeadEnd : std::uint8_t { unreachable, blackhole };
 struct HostState {
   std::map<Address, std::uint32_t> costs;  // of the next hops that are behind gateway_to()
   std::map<Address, DeadEnd> dead_ends;    // routes for single next hops
+  PerFamily<bool> forwards{true, true};    // false only with a kernel
   // The rest is on a link without neighbors.
   bool has_carrier = true;
   std::set<Prefix> subnets;

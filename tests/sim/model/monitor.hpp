@@ -108,6 +108,8 @@ class Monitor : private NeighborObserver, private TableObserver {
   void neighbor_down(const Neighbor& neighbor) override;
   void link_judged(const Neighbor& neighbor) override;
   void link_regraded(const Neighbor& neighbor) override;
+  void link_rated(const Neighbor& neighbor) override;
+  void check_poor_link(const LiveSession& session, Duration late) const;
   void route_changed(const RouteChange& change) override;
   [[nodiscard]] bool follows_offers() const override { return true; }
   void offer_changed(const OfferChange& change) override;

@@ -11,6 +11,7 @@ constexpr Duration detection_without = Seconds{2};
 constexpr Duration detection_at_rest = Milliseconds{3400};
 constexpr Duration memory_of_flapping = Seconds{60};
 constexpr Duration longest_probation = Seconds{16};
+constexpr Duration longest_penalty = Seconds{45};
 constexpr Duration time_to_resend = Milliseconds{400};
 
 // Of round trips and turns: for TCP to answer, and for the router to look several times.
@@ -49,6 +50,29 @@ void Monitor::link_regraded(const Neighbor& neighbor) {
   const LiveSession& session = sessions_.at(index_of(neighbor.config().session.port));
   reconsider_offers(*session.socket);
   if (neighbor.judge().is_cut()) check_grounds_for_cut(session);
+}
+
+void Monitor::link_rated(const Neighbor& neighbor) {
+  const auto session = sessions_.find(index_of(neighbor.config().session.port));
+  if (session == sessions_.end()) return;
+  check_poor_link(session->second, {});
+  after_reconfiguring();
+}
+
+// Each suspicion has been judged already.
+void Monitor::check_poor_link(const LiveSession& session, Duration late) const {
+  using enum Relationship;
+  const Neighbor& neighbor = *session.neighbor;
+  if (!neighbor.is_poor()) return;
+  const Relationship kind = session.plan->relationship;
+  if (kind == internal || kind == route_server || kind == route_server_client)
+    fail(fmt::format("calls its link to r{} poor, though none of that kind is", session.plan->who.index));
+  const Cable& cable = *session.socket->cable;
+  const Instant trouble =
+      std::max({neighbor.history().last_suspect.value_or(Instant::min()), cable.bfd->found_fault_at,
+                neighbor.history().suspicions > 0 ? cable.mended_at : Instant::min()});
+  if (!neighbor.is_suspect() && witness_.world.now() > trouble + longest_penalty + late)
+    fail(fmt::format("calls its sound link to r{} poor", session.plan->who.index));
 }
 
 // Only BFD's loss may cost a prefix its only way, or where it rests that of another link.
@@ -102,6 +126,7 @@ void Monitor::check_links(Instant running_since, Duration worst_lag) const {
     const Instant since = std::max({running_since, *session.neighbor->history().last_up,
                                     cable.mended_at, cable.back->mended_at});
     const Duration late = slack(socket, worst_lag);
+    check_poor_link(session, late);
     const Instant broken_since = socket.broken_since();
     if (session.neighbor->is_suspect()) {
       check_suspect_link(session, since, late);

@@ -245,6 +245,11 @@ std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes&
   const bool was_tagged_in_our_as =
       is_internal(route) && received.has(Community::graceful_shutdown) && !side.is_draining;
   if (attributes.has(Community::graceful_shutdown) && !was_tagged_in_our_as) route.preference = 0;
+  if (side.is_poor && !route.is_request && is_customers(route, side.router.self.asn)) {
+    attributes.path.insert(attributes.path.begin(), 5, Asn{attributes.path.front()});
+  } else if (side.is_poor && !route.is_request && route.preference > 0) {
+    route.preference = (route.preference / 50) + 1;
+  }
   attributes.local_pref = received.local_pref;
   route.stays_at_server =
       route.is_served() &&
@@ -329,6 +334,11 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
   if ((side.is_draining || route.is_last_resort) && to == internal) sent.local_pref = 0;
   if (!fits_in_an_update(side, prefix, sent)) return std::nullopt;
   if (names_the_recipient(side, route, sent)) return std::nullopt;
+  if (!side.router.host.forwards[prefix.family()] &&
+      route.from != nullptr && !is_request(route) && !(to == internal && is_internal(route)) &&
+      !keeps_next_hop(side.neighbor.exports, prefix)) {
+    return std::nullopt;
+  }
   return sent;
 }
 

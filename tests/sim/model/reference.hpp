@@ -33,6 +33,7 @@ struct Side {
   bool is_draining = false;
   bool is_antique = false;  // with two-byte ASes, and messages of 4,096 bytes
   bool removes_meds = false;
+  bool is_poor = false;
 };
 
 // It may not fit in every UPDATE.

@@ -17,6 +17,7 @@ class HostNetwork {
     for (const Family family : all_families) {
       add_address(self_.next_hop(family), {self_.next_hop(family), 8}, shared_link);
       view_.set_skips_dead_routes(family, own_link, true);
+      view_.forwarding().set(family, shared_link, state.forwards[family]);
     }
     for (const Prefix& subnet : state.subnets) add_address(subnet.address(), subnet, own_link);
     for (const Prefix& prefix : state.statics) {

@@ -33,6 +33,7 @@ struct Bfd {
   Heartbeat heartbeat = Heartbeat::absent;
   Instant heard_from = never;  // its latest spell of being heard with packets passing
   Instant heard_until = never;
+  Instant found_fault_at = Instant::min();  // by counting packets
 
   [[nodiscard]] bool was_heard_at(Instant when) const {
     return heard_from < when && when <= heard_until;

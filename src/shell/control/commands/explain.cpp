@@ -115,6 +115,8 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
     outcome += from->is_stale(route.slot(), entry.id())
                    ? " (stale: the neighbor is restarting)"
                    : " (the neighbor has restarted, and is still sending its table)";
+  } else if (from != nullptr && from->is_poor()) {
+    outcome += fmt::format(" (the link is poor: {})", from->quality().reason());
   }
   return rule.description.empty() ? outcome
                                   : fmt::format("{}; accepted by {}", outcome, rule.description);

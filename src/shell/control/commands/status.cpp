@@ -27,6 +27,14 @@ std::string last_error_of(const Neighbor& neighbor) {
   return is_absent ? "this host has no interface " + link : neighbor.session().last_error();
 }
 
+Record codes_of(LinkFaults faults) {
+  Record codes = Record::array();
+  for (const LinkFault fault : all_link_faults) {
+    if (faults.has(fault)) codes.push_back(code_of(fault));
+  }
+  return codes;
+}
+
 Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>& backlogs) {
   const SessionConfig& config = neighbor.config().session;
   const std::optional<Prefix>& range = neighbor.config().range;
@@ -34,6 +42,7 @@ Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>&
   const Session& session = neighbor.session();
   const RestartHelp* help = neighbor.restart_help();
   const std::optional<Seconds> restart_in = session.restart_in(Clock::now());
+  const std::optional<float> loss = neighbor.quality().loss();
   return {
       {"name", neighbor.config().name},
       {"description", neighbor.config().description},
@@ -52,6 +61,9 @@ Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>&
       {"suspect_reason", text_or_null(neighbor.suspect_reason())},
       {"suspicions", history.suspicions},
       {"last_suspect_ns", history.last_suspect ? Record(unix_ns(history.last_suspect)) : Record{}},
+      {"poor", neighbor.is_poor()},
+      {"faults", codes_of(neighbor.quality().faults())},
+      {"loss", loss ? Record(std::round(*loss * 1e4) / 1e4) : Record{}},
       {"received", neighbor.received()},
       {"accepted", neighbor.accepted()},
       {"stale", neighbor.stale()},
@@ -136,10 +148,12 @@ Answer show_summary(const Router& router, const ChangeTracker& tracker, const Da
   NeighborHistory total;
   std::size_t established = 0;
   std::size_t suspect_links = 0;
+  std::size_t poor_links = 0;
   Duration latest_keepalive{};
   for (const auto& neighbor : router.neighbors()) {
     established += neighbor->is_established() ? 1 : 0;
     suspect_links += neighbor->is_suspect() ? 1 : 0;
+    poor_links += neighbor->is_poor() && neighbor->is_established() ? 1 : 0;
     total.suspicions += neighbor->history().suspicions;
     total.updates_received += neighbor->history().updates_received;
     total.sent.updates += neighbor->history().sent.updates;
@@ -151,6 +165,7 @@ Answer show_summary(const Router& router, const ChangeTracker& tracker, const Da
                  {"neighbors", router.neighbors().size()},
                  {"established", established},
                  {"suspect_links", suspect_links},
+                 {"poor_links", poor_links},
                  {"suspicions", total.suspicions},
                  {"routes", router.route_count()},
                  {"changes", router.change_count()},
@@ -171,7 +186,8 @@ Answer show_summary(const Router& router, const ChangeTracker& tracker, const Da
     summary.update({{"kernel_routes", counts.routes},
                     {"kernel_behind", counts.behind},
                     {"kernel_refused", counts.refused},
-                    {"kernel_leftovers", kernel->leftovers()}});
+                    {"kernel_leftovers", kernel->leftovers()},
+                    {"forwarding", names_of(router.settings().forwards)}});
   }
   return answer_with(describe(summary, request.json));
 }
@@ -198,6 +214,10 @@ Answer show_neighbors(const Router& router, Request& request) {
     record["since_ns"] = std::max(record["last_up_ns"], record["last_down_ns"]).get<std::int64_t>();
     if (const NeighborConfig& config = neighbor->config(); !config.description.empty()) {
       record["name"] = fmt::format("{} ({})", config.name, config.description);
+    }
+    if (neighbor->is_poor() && neighbor->is_established()) {
+      record["state"] = "poor";
+      record["last_error"] = neighbor->quality().reason();
     }
     if (neighbor->is_draining()) {
       record["state"] = neighbor->is_established()
