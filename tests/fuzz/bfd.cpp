@@ -8,11 +8,13 @@ namespace kestrel::fuzz {
 void try_input(Bytes input) {
   const Address address = Address::ipv4(0x0a000002);
   const auto send = [](const bfd::Peer&, std::uint16_t, const bfd::Packet& packet) {
-    require(bfd::Packet::decode(packet.encode()) == packet, "what it sends reads back");
+    bfd::Packet read = bfd::Packet::decode(packet.encode()).value_or(bfd::Packet{});
+    if (packet.tally) read.tally = bfd::Tally::decode(packet.tally->encode());
+    require(read == packet, "what it sends reads back");
   };
   bfd::Speaker speaker{1, send, [](const bfd::Change&) {}};
   Instant now = Instant{} + Seconds{1};
-  speaker.configure({{.name = "neighbor", .address = address}}, now);
+  speaker.configure({{.name = "neighbor", .address = address, .is_gauged = true, .large_probe = 1500}}, now);
   for (Reader reader{input}; !reader.empty();) {
     const std::uint8_t delay = reader.u8();
     now += Milliseconds{10} * delay;

@@ -46,13 +46,16 @@ void Gauge::stamp(Packet& packet, Instant now) {
   packet.tally = tally(now);
 }
 
-void Gauge::receive(const Tally& tally, std::uint32_t drops, Instant arrival) {
-  if (!is_on_ || last_sent_.state != State::up) return;
-  is_answered_ = true;
-  their_loss_ = tally.loss;
-  if (tally.wants_probes) wanted_until_ = arrival + life_of_a_request;
-  const LinkFaults found = counter_.count(tally, drops, arrival);
-  unreported_.bits |= found.bits | tally.found.bits;
+void Gauge::receive(const std::optional<Tally>& tally, std::uint32_t drops, Instant arrival) {
+  is_answered_ = is_on_ && last_sent_.state == State::up && tally;
+  if (!tally || !is_answered_) {
+    counter_.skip();
+    return;
+  }
+  their_loss_ = tally->loss;
+  if (tally->wants_probes) wanted_until_ = arrival + life_of_a_request;
+  const LinkFaults found = counter_.count(*tally, drops, arrival);
+  unreported_.bits |= found.bits | tally->found.bits;
   if (!found.any()) return;
   found_ = found;
   found_until_ = arrival + time_to_tell_a_fault;

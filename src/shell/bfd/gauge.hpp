@@ -27,7 +27,7 @@ class Gauge {
   void set_on(bool is_on);
   // For each control packet, just before it is sent.
   void stamp(Packet& packet, Instant now);
-  void receive(const Tally& tally, std::uint32_t drops, Instant arrival);
+  void receive(const std::optional<Tally>& tally, std::uint32_t drops, Instant arrival);
   // The next probe that may go now; call until there is none.
   std::optional<Packet> poll_probe(Turns& turns, bool tries_large, Instant now);
   [[nodiscard]] Instant next_probe() const { return place_ ? probe_due_ : never; }
@@ -40,7 +40,7 @@ class Gauge {
 
   LossCounter counter_;
   bool is_on_ = false;
-  bool is_answered_ = false;  // the neighbor has sent a tally since it was last off
+  bool is_answered_ = false;  // the neighbor's last packet had a tally
   Packet last_sent_;
   std::uint32_t serial_ = 0;
   std::uint16_t large_sent_ = 0;

@@ -185,7 +185,7 @@ void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant arrival) {
   if (entry->single_hop != envelope.single_hop && packet->your_discriminator == 0 &&
       packet->state == State::down)
     return;
-  if (packet->tally) entry->gauge.receive(*packet->tally, envelope.drops, arrival);
+  entry->gauge.receive(packet->tally, envelope.drops, arrival);
   if (packet->tally && packet->tally->is_probe) return;
   if (before != State::up) {
     entry->first_heard = std::min(entry->first_heard, arrival);
