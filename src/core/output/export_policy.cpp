@@ -26,9 +26,6 @@ bool is_request(Offer offer, const Attributes& route) {
          (offer.source() == local_slot && route.has(Community::blackhole));
 }
 
-// Its packets are for another host. So are those of the default route that we make up.
-bool is_transit(Assessment route) { return route.source != local_slot || route.preference == 0; }
-
 // Its border has not lowered it, so we rank it by its LOCAL_PREF, and so must our clients.
 bool has_unheeded_shutdown(Offer offer) {
   return offer.assessment().preference != 0 &&
@@ -159,9 +156,9 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
   if (route.assessment().is_served) remove_reasons(attributes_, profile.own_asn);
   if (was_request) mark_request(attributes_, route, profile.relationship == internal);
   const Verdict last = finish_next_hop(verdict, family, profile);
-  if (!profile.forwards[family] && last.accepted && !keeps_next_hop_ && !was_request &&
+  if (!profile.forwards[family] && last.accepted && !keeps_next_hop_ &&
       profile.relationship != collector && is_transit(route.assessment())) [[unlikely]] {
-    return {false, "this host does not forward packets of its family"};
+    return {false, not_forwarding};
   }
   return last;
 }

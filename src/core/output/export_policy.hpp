@@ -29,6 +29,12 @@ struct NextHop {
   bool operator==(const NextHop&) const = default;
 };
 
+// Its packets are to pass through us. So are those of the default route that we make up.
+inline bool is_transit(Assessment route) {
+  return route.source == local_slot ? route.preference == 0 : !route.is_blackhole_request;
+}
+inline constexpr const char* not_forwarding = "this host does not forward packets of its family";
+
 // Everything that decides which routes one neighbor gets, and in what bytes.
 struct ExportProfile {
   Asn own_asn{};

@@ -70,6 +70,8 @@ Entitlement::Entitlement(const ExportProfile& profile)
   for (const Family family : all_families) {
     may_have_next_hop[family] =
         profile.next_hop[family] || relationship == Relationship::internal || profile.filter;
+    may_get_transit[family] = profile.forwards[family] || relationship == Relationship::collector ||
+                              (profile.filter && profile.filter->sets_next_hops());
   }
 }
 
@@ -133,6 +135,7 @@ void Recipients::add_to_audiences(unsigned position, const Entitlement& its) {
     if (!its.families[family]) continue;
     include_if(its.may_have_next_hop[family] && !is_feed, masks_.families[family]);
     include_if(its.is_client, masks_.clients_by_family[family]);
+    include_if(!its.may_get_transit[family], masks_.without_transit[family]);
   }
   include_if(its.keeps_reflected_next_hops, masks_.keeping_reflected_next_hops);
   if (its.address) by_address_[*its.address] |= bit(position);
@@ -163,7 +166,16 @@ SlotMask Recipients::audience_but_collectors(const Table& table, Offer route, Fa
   if ((audience & ~masks_.internal) != 0) audience &= ~on_path(route);
   if ((audience & masks_.internal) != 0) audience &= ~at_reflected_next_hop(table, route);
   if (!sharers_of_an_as_.empty()) audience &= ~other_sessions_of(table.sources[assessment.source]);
+  if (masks_.without_transit[family] != 0) audience &= ~denied_transit(table, route, family);
   return audience;
+}
+
+// A reflected route keeps its next hop.
+SlotMask Recipients::denied_transit(const Table& table, Offer offer, Family family) const {
+  if (!is_transit(offer.assessment())) return 0;
+  const bool is_reflected = offer.source() != local_slot &&
+                            table.sources[offer.source()].relationship == Relationship::internal;
+  return masks_.without_transit[family] & ~(is_reflected ? masks_.internal : 0);
 }
 
 // The path no longer keeps a route from returning to such a router, so its identifier must.
@@ -220,6 +232,8 @@ const char* Recipients::why_excluded(const Table& table, OfferId offer, Family f
         "a blackhole goes only to providers and route servers with blackhole = true"};
     return reasons.at(std::to_underlying(assessment.reach));
   }
+  if ((denied_transit(table, table.offers[offer], family) & bit(position)) != 0)
+    return not_forwarding;
   if ((masks_.internal & bit(position)) != 0) {
     if ((at_reflected_next_hop(table, table.offers[offer]) & bit(position)) != 0)
       return "its next hop is this neighbor's own address";

@@ -45,6 +45,7 @@ struct Entitlement {
   std::optional<Address> address;
   bool keeps_reflected_next_hops;  // whatever its rules do
   PerFamily<bool> may_have_next_hop{};
+  PerFamily<bool> may_get_transit{};  // we forward, or a rule may send the packets elsewhere
 };
 
 // The recipients of one bank, and which of them a route may go to.
@@ -129,6 +130,7 @@ class Recipients {
     SlotMask plain_external = 0;
     SlotMask discerning = 0;
     PerFamily<SlotMask> families;
+    PerFamily<SlotMask> without_transit;
     SlotMask clients = 0;
     SlotMask filtered = 0;
     PerFamily<SlotMask> clients_by_family;  // we need no next hop of our own for them
@@ -143,6 +145,7 @@ class Recipients {
   [[nodiscard]] const char* why_kept_from_client(const Table& table, OfferId offer, Family family,
                                                  unsigned position) const;
   [[nodiscard]] SlotMask on_path(Offer offer) const;
+  [[nodiscard]] SlotMask denied_transit(const Table& table, Offer offer, Family family) const;
   [[nodiscard]] SlotMask at_next_hop(const Table& table, Offer offer) const;
   [[nodiscard]] SlotMask at_reflected_next_hop(const Table& table, Offer offer) const;
   [[nodiscard]] SlotMask other_sessions_of(const Source& source) const;

@@ -274,7 +274,7 @@ Instant Neighbor::run_timers(Instant now) {
     life_.look(parts_.host.health(connection->id), terms_of(*connection), now);
   }
   if (link_state() != before) report_link(before, now);
-  follow_silence(judge_.is_suspect() && !judge_.is_on_probation(), now);
+  follow_silence(now);
   next = std::min(next, review_quality(now));
   const bool is_hasty =
       judge_.wants_keepalives() || has_slow_bfd(config_) || connection->has_probed();

@@ -322,7 +322,7 @@ class Neighbor : private SessionListener {
   void look_at_link(Connection& connection, Instant now);
   void report_link(SourceState before, Instant now);
   void report_loss(Instant now);
-  void follow_silence(bool is_silent, Instant now);
+  void follow_silence(Instant now);
   void note_ending(const Connection::Ending& ending, Instant now);
   Instant review_quality(Instant now);
   void log_malformed(const Update& update, Bytes body);

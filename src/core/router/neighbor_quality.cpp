@@ -18,11 +18,11 @@ void Neighbor::take_reading(const LinkReading& reading, Instant now) {
 }
 
 // Without BFD a link is never taken for cut, so only prepending can move a customer's traffic.
-void Neighbor::follow_silence(bool is_silent, Instant now) {
-  if (std::exchange(is_silent_, is_silent) == is_silent) return;
-  if (is_silent) quality_.note_outage(now);
-  quality_.set_silent(
-      is_silent && !has_heard_bfd_ && config_.session.relationship == Relationship::customer, now);
+void Neighbor::follow_silence(Instant now) {
+  const bool is_silent = judge_.is_suspect() && !judge_.is_on_probation();
+  if (!std::exchange(is_silent_, is_silent) && is_silent) quality_.note_outage(now);
+  const bool is_customer = config_.session.relationship == Relationship::customer;
+  quality_.set_silent(judge_.is_suspect() && !has_heard_bfd_ && is_customer, now);
 }
 
 // The outage of a suspect link has been counted already.
@@ -30,8 +30,8 @@ void Neighbor::note_ending(const Connection::Ending& ending, Instant now) {
   const bool is_by_bfd =
       ending.notification && ending.notification->unwrapped().code == ErrorCode::bfd_down;
   if ((ending.is_path_dead || is_by_bfd) && !is_suspect()) quality_.note_outage(now);
-  follow_silence(false, now);
-  has_heard_bfd_ = false;
+  is_silent_ = has_heard_bfd_ = false;
+  quality_.set_silent(false, now);
   quality_.note_reading({}, now);
   timers_changed();
 }

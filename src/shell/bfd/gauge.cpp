@@ -9,16 +9,18 @@ constexpr Duration probe_interval = Milliseconds{4};
 constexpr Duration large_interval = Seconds{2};
 constexpr Duration large_interval_in_a_turn = Milliseconds{100};
 constexpr Duration longest_turn = Seconds{6};
-constexpr Duration pause_after_longest_turn = Seconds{1};  // in which others get the place
 constexpr Duration life_of_a_request = Milliseconds{400};
 constexpr Duration time_to_tell_a_fault = Seconds{1};
 constexpr Duration reading_interval = Milliseconds{250};
 
 }  // namespace
 
-std::optional<std::size_t> Gauge::Turns::take(Instant now, Instant end) {
+std::optional<std::size_t> Gauge::Turns::take(Instant waiting_since, Instant now, Instant end) {
   auto* const place = std::ranges::min_element(taken_until_);
-  if (*place > now) return std::nullopt;
+  if (*place > now || waiting_since > first_in_line_) {
+    first_refused_ = std::min(first_refused_, waiting_since);
+    return std::nullopt;
+  }
   *place = end;
   return place - taken_until_.begin();
 }
@@ -63,15 +65,12 @@ void Gauge::receive(const std::optional<Tally>& tally, std::uint32_t drops, Inst
 
 void Gauge::review_turn(Turns& turns, Instant now) {
   const bool is_needed = is_answered_ && (now < wanted_until_ || counter_.is_in_doubt(now));
-  if (place_ && now >= turn_ends_) {
-    place_.reset();
-  } else if (place_ && !is_needed) {
-    turns.give_back(*std::exchange(place_, std::nullopt));
-    turn_ends_ = {};
-  } else if (!place_ && is_needed && now >= turn_ends_ + pause_after_longest_turn) {
-    place_ = turns.take(now, now + longest_turn);
-    if (place_) turn_ends_ = now + longest_turn;
-  }
+  if (now >= turn_ends_) place_.reset();
+  if (place_ && !is_needed) turns.give_back(*std::exchange(place_, std::nullopt));
+  waiting_since_ = is_needed && !place_ ? std::min(waiting_since_, now) : never;
+  if (waiting_since_ == never) return;
+  turn_ends_ = now + longest_turn;
+  place_ = turns.take(waiting_since_, now, turn_ends_);
 }
 
 std::optional<Packet> Gauge::poll_probe(Turns& turns, bool tries_large, Instant now) {

@@ -15,12 +15,16 @@ class Gauge {
   // For how many gauges may probe at once. It bounds the cost, whatever the neighbors ask for.
   class Turns {
    public:
-    // Returns the place that the caller may hold until `end`, if one is free.
-    std::optional<std::size_t> take(Instant now, Instant end);
+    // Every gauge that waits must ask once in each round.
+    void begin_round() { first_in_line_ = std::exchange(first_refused_, never); }
+    // Returns the place that the caller may hold until `end`, if one is free and it is next.
+    std::optional<std::size_t> take(Instant waiting_since, Instant now, Instant end);
     void give_back(std::size_t place) { taken_until_.at(place) = {}; }
 
    private:
     std::array<Instant, 8> taken_until_{};
+    Instant first_in_line_ = never;
+    Instant first_refused_ = never;
   };
 
   // While it is off, it sends no probes and finds nothing.
@@ -51,6 +55,7 @@ class Gauge {
   Instant wanted_until_;  // the neighbor wants probes
   std::optional<std::size_t> place_;
   Instant turn_ends_;
+  Instant waiting_since_ = never;
   Instant probe_due_;
   Instant large_sent_at_;
 

@@ -218,9 +218,8 @@ Instant Speaker::advance(Instant now) {
 // A link whose BFD rests has an end that lacks processor time, and gets no more work.
 Instant Speaker::run_gauges(Instant now) {
   Instant next = never;
-  ++first_in_turn_;
-  for (std::size_t i = 0; i < entries_.size(); ++i) {
-    Entry& entry = entries_[(first_in_turn_ + i) % entries_.size()];
+  turns_.begin_round();
+  for (Entry& entry : entries_) {
     entry.gauge.set_on(entry.peer.is_gauged && entry.session.state() == State::up &&
                        !entry.session.times().is_at_rest());
     while (const auto probe = entry.gauge.poll_probe(turns_, entry.peer.large_probe != 0, now))

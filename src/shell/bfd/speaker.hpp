@@ -178,7 +178,6 @@ class Speaker {
   double jitter_ = 0;
   bool is_resting_ = false;
   Gauge::Turns turns_;
-  std::size_t first_in_turn_ = 0;
 };
 
 }  // namespace kestrel::bfd

@@ -210,6 +210,7 @@ TEST(Gauge, NeighborsThatAlwaysWantProbesShareEightPlacesAndAllGetATurn) {
   Gauge::Turns turns;
   Instant now = Instant{} + 100s;
   for (std::size_t tick = 0; tick < 60'000; ++tick, now += 1ms) {
+    turns.begin_round();
     for (std::size_t i = 0; i < gauges.size(); ++i) {
       Packet packet{.state = State::up};
       gauges[i].set_on(true);
