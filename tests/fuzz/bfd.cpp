@@ -14,7 +14,8 @@ void try_input(Bytes input) {
   };
   bfd::Speaker speaker{1, send, [](const bfd::Change&) {}};
   Instant now = Instant{} + Seconds{1};
-  speaker.configure({{.name = "neighbor", .address = address, .is_gauged = true, .large_probe = 1500}}, now);
+  speaker.configure(
+      {{.name = "neighbor", .address = address, .is_gauged = true, .large_probe = 1500}}, now);
   for (Reader reader{input}; !reader.empty();) {
     const std::uint8_t delay = reader.u8();
     now += Milliseconds{10} * delay;

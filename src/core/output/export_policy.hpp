@@ -56,7 +56,7 @@ struct ExportProfile {
   std::size_t message_limit = classic_message_limit;
   PerFamily<bool> families;                    // as negotiated
   PerFamily<std::optional<NextHop>> next_hop;  // without one, only routes that need none go
-  PerFamily<bool> forwards{true, true};  // or else only our own routes may have that next hop
+  PerFamily<bool> forwards{true, true};        // or else only our own routes may have that next hop
   std::shared_ptr<const Filter> filter;
   std::shared_ptr<const RoaTable> roas;        // null unless the filter uses them
   std::shared_ptr<const ServerPolicy> server;  // set for a route server's client

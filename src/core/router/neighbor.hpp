@@ -102,8 +102,8 @@ struct RouterParts {
 
 struct NeighborHistory {
   std::uint64_t established_count = 0;
-  Asn asn{};  // in its last session
-  bool is_kestrel = false;  // likewise
+  Asn asn{};                   // in its last session
+  bool is_kestrel = false;     // likewise
   std::uint32_t path_mtu = 0;  // when that began
   std::optional<Instant> last_up;
   std::optional<Instant> last_down;

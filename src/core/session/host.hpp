@@ -57,8 +57,8 @@ struct ConnectionHealth {
   std::uint32_t segments_received = 0;  // that had bytes
   std::uint32_t segment_size = 0;       // of a full one
   std::uint32_t path_mtu = 0;
-  bool is_reset = false;                // as when the neighbor closes it with our bytes unread
-  unsigned timeouts = 0;                // of TCP's, since the last acknowledgement
+  bool is_reset = false;  // as when the neighbor closes it with our bytes unread
+  unsigned timeouts = 0;  // of TCP's, since the last acknowledgement
 };
 
 // It touches a few connections, which nothing else does meanwhile, and calls only Host::write().

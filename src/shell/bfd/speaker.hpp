@@ -73,7 +73,7 @@ struct Envelope {
   bool single_hop = false;
   int ttl = 0;
   std::optional<Address> destination{};
-  std::uint16_t port = 0;  // ours
+  std::uint16_t port = 0;   // ours
   std::uint32_t drops = 0;  // by our socket, before it
 };
 

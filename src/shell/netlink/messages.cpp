@@ -260,7 +260,8 @@ void read_forwarding(const nlmsghdr& message, ForwardingSwitches& switches) {
   if (!family || link == static_cast<unsigned>(NETCONFA_IFINDEX_DEFAULT)) return;
   const bool is_forced = family == Family::ipv6 && link != NetworkView::all_links;
   const unsigned field = is_forced ? force_forwarding : unsigned{NETCONFA_FORWARDING};
-  if (fields.has(field) && link != loopback_index) switches.set(*family, link, fields.u32(field) != 0);
+  if (fields.has(field) && link != loopback_index)
+    switches.set(*family, link, fields.u32(field) != 0);
 }
 
 std::optional<Gateway> read_unreachable_gateway(const nlmsghdr& message) {

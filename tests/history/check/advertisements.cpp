@@ -68,13 +68,12 @@ void RouterReplay::announce(std::uint32_t feed, Update update) {
     return;
   }
   const Source source = is_inside ? source_at_internal_neighbor(scenario_, id_, update) : Source{};
-  const Advertisement sent{
-      .route = route_of(update.path, update.communities, update.next_hop),
-      .source = source,
-      .is_doubted = is_inside && update.preference == 0,
-      .is_demoted = is_demoted(source, update),
-      .trail = is_inside ? trail_of(scenario_, id_, update) : Trail{},
-      .next_hop_digest = update.next_hop_digest};
+  const Advertisement sent{.route = route_of(update.path, update.communities, update.next_hop),
+                           .source = source,
+                           .is_doubted = is_inside && update.preference == 0,
+                           .is_demoted = is_demoted(source, update),
+                           .trail = is_inside ? trail_of(scenario_, id_, update) : Trail{},
+                           .next_hop_digest = update.next_hop_digest};
   const Window window = window_of(feed, now_);
   for (const PrefixId prefix : update.announced) judge_announcement(feed, prefix, sent, window);
 }
@@ -117,7 +116,8 @@ void RouterReplay::judge_announcement(std::uint32_t feed, PrefixId prefix, Adver
            (may_be_poor(offer, window) ||
             (offer.route == route && (!sent.is_demoted || offer.rank.is_demoted)));
   };
-  if (backing.offered && std::ranges::none_of(offers_[prefix], explains_it))
+  if (backing.offered && !self_.is_route_server &&
+      std::ranges::none_of(offers_[prefix], explains_it))
     complain(Rule::wrong_attributes, "it is marked down with no poor link behind", backing.best);
   if (feed_of_link_[link] != feed) return;
   Advertisement& held = advertisement(prefix, link);

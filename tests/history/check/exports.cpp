@@ -38,7 +38,8 @@ bool RouterReplay::backs(const Offer& offer, const Advertisement& sent, std::siz
   const bool source_is_claimed =
       is_client_ && self_.links[link].relation == Relation::internal && !sent.is_doubted;
   const bool is_prepended = sent.route != 0 && offer.route_when_poor == sent.route;
-  return (offer.route == sent.route || is_prepended) && (!source_is_claimed || offer.rank.source == sent.source);
+  return (offer.route == sent.route || is_prepended) &&
+         (!source_is_claimed || offer.rank.source == sent.source);
 }
 
 bool RouterReplay::is_request(const Offer& offer) const {

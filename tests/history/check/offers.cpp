@@ -82,13 +82,12 @@ Rank rank_of(const Scenario& scenario, const Router& router, std::size_t link,
   const Source source = from.relation == Relation::internal
                             ? source_at_internal_neighbor(scenario, from.neighbor, update)
                             : source_of(from.relation);
-  return {
-      source,
-      static_cast<std::uint8_t>(std::min<std::size_t>(update.path.size(), 255)),
-      static_cast<std::uint16_t>(link + 1),
-      from.relation == Relation::internal && update.preference == 0,
-      from.relation == Relation::internal ? trail_of(scenario, from.neighbor, update) : Trail{},
-      from.relation == Relation::internal && is_demoted(source, update)};
+  return {source,
+          static_cast<std::uint8_t>(std::min<std::size_t>(update.path.size(), 255)),
+          static_cast<std::uint16_t>(link + 1),
+          from.relation == Relation::internal && update.preference == 0,
+          from.relation == Relation::internal ? trail_of(scenario, from.neighbor, update) : Trail{},
+          from.relation == Relation::internal && is_demoted(source, update)};
 }
 
 bool may_export(const Router& router, Rank rank, const Link& to) {

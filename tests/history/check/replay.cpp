@@ -106,16 +106,21 @@ void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
   const Link& link = self_.links[index];
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> feed_of_connection;
   const SessionLife& life = timeline_.sessions[link.session];
+  const Periods flapping = trace_penalties(record_, life, link);
   for (const auto& [number, connection] : life.connections) {
     const ConnectionEnd& end = connection.ends.at(link.side);
     if (connection.ends[0].first_update == forever && connection.ends[1].first_update == forever) {
       continue;
     }
     const auto feed = feed_of_connection[number] = static_cast<std::uint32_t>(feeds_.size());
+    const Periods doubts = trace_doubts(life, link, connection);
+    // A suspect customer without BFD is poor too.
+    const Periods penalties =
+        link.relation == Relation::customer ? Periods::join({&flapping, &doubts}) : flapping;
     feeds_.push_back(
         {index, &connection, &end, surely_up_until(record_, timeline_, id_, link, connection),
-         with_restart(trace_doubts(life, link, connection), record_, life, link, connection),
-         trace_penalties(record_, life, link)});
+         with_restart(doubts, record_, life, link, connection),
+         penalties});
     if (end.lost != forever) steps.push_back({end_of(end.lost), nullptr, feed, true});
     if (connection.ended() != forever) steps.push_back({end_of(connection.ended()), nullptr, feed});
   }
@@ -236,7 +241,8 @@ void RouterReplay::receive(std::uint32_t feed, const Update& update) {
   const bool has_returned = update.originator == bgp_identifier(id_) ||
                             std::ranges::count(update.clusters, bgp_identifier(id_)) > 0;
   const Link& from = self_.links[feeds_[feed].link];
-  Offer offer{admit(from, update), feed, rank_of(scenario_, self_, feeds_[feed].link, update), now_};
+  Offer offer{admit(from, update), feed, rank_of(scenario_, self_, feeds_[feed].link, update),
+              now_};
   if (from.relation == Relation::customer && !feeds_[feed].penalties.all().empty() &&
       !update.path.empty()) {
     Update prepended = update;

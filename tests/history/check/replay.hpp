@@ -26,7 +26,7 @@ class RouterReplay {
     const Connection* connection = nullptr;
     const ConnectionEnd* end = nullptr;  // this router's
     Millis surely_up_until = forever;
-    Periods doubts;  // when its offers may be out of use
+    Periods doubts;     // when its offers may be out of use
     Periods penalties;  // when they may be prepended, or have lost preference
     std::deque<std::pair<std::int64_t, ByteView>> in_transit;
     std::optional<RouteDecoder> heard, said;  // dropped after their last use, to save memory

@@ -39,11 +39,8 @@ Periods trace_penalties(const Record& record, const SessionLife& life, const Lin
       record.settings.bfd ? life.impossible : Periods::join({life.cuts.data(), &life.cuts[1]});
   std::optional<Millis> healed;
   for (const auto [from, until] : outages.all()) {
-    if (healed && from - *healed < memory_of_flapping) {
+    if (healed && from - *healed < memory_of_flapping)
       penalties.add({from, life.impossible.advance(until, longest_penalty)});
-    } else if (link.relation == Relation::customer) {  // it may be silent, and lack BFD
-      penalties.add({from, life.impossible.advance(until, longest_to_trust)});
-    }
     healed = until;
   }
   return penalties;

@@ -49,7 +49,8 @@ class PlantedBug : public testing::Test {
     const Millis since = spot.time - length;
     const Connection& connection = life.connections.at(spot.connection);
     return connection.established() < since &&
-           !trace_doubts(life, spot.link, connection).overlaps(since, spot.time);
+           !trace_doubts(life, spot.link, connection).overlaps(since, spot.time) &&
+           !trace_penalties(record, life, spot.link).overlaps(since - record.settings.deadline(), spot.time);
   }
 
   const Event& last_checkpoint() const {

@@ -294,8 +294,12 @@ bool Monitor::is_suspect(RouterIndex neighbor) const {
 }
 
 Side Monitor::side_of(const LiveSession& session) const {
-  return {blueprint_, *session.plan, session.neighbor->is_draining(),
-          session.socket->cable->traits.is_antique, removes_meds_, session.neighbor->is_poor()};
+  return {blueprint_,
+          *session.plan,
+          session.neighbor->is_draining(),
+          session.socket->cable->traits.is_antique,
+          removes_meds_,
+          session.neighbor->is_poor()};
 }
 
 void Monitor::fail(const std::string& what) const {

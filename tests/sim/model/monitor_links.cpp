@@ -66,7 +66,8 @@ void Monitor::check_poor_link(const LiveSession& session, Duration late) const {
   if (!neighbor.is_poor()) return;
   const Relationship kind = session.plan->relationship;
   if (kind == internal || kind == route_server || kind == route_server_client)
-    fail(fmt::format("calls its link to r{} poor, though none of that kind is", session.plan->who.index));
+    fail(fmt::format("calls its link to r{} poor, though none of that kind is",
+                     session.plan->who.index));
   const Cable& cable = *session.socket->cable;
   const Instant trouble =
       std::max({neighbor.history().last_suspect.value_or(Instant::min()), cable.bfd->found_fault_at,

@@ -334,9 +334,8 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
   if ((side.is_draining || route.is_last_resort) && to == internal) sent.local_pref = 0;
   if (!fits_in_an_update(side, prefix, sent)) return std::nullopt;
   if (names_the_recipient(side, route, sent)) return std::nullopt;
-  if (!side.router.host.forwards[prefix.family()] &&
-      route.from != nullptr && !is_request(route) && !(to == internal && is_internal(route)) &&
-      !keeps_next_hop(side.neighbor.exports, prefix)) {
+  if (!side.router.host.forwards[prefix.family()] && route.from != nullptr && !is_request(route) &&
+      !(to == internal && is_internal(route)) && !keeps_next_hop(side.neighbor.exports, prefix)) {
     return std::nullopt;
   }
   return sent;

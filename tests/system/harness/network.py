@@ -63,9 +63,11 @@ class Namespace:
         with _returning():
             _checked(LIBC.unshare(CLONE_NEWNET), "creating a network namespace")
             self.descriptor = _open_current_namespace()
-            # With [fib], a host that does not forward offers no transit routes.
-            for setting in ("ipv4/ip_forward", "ipv6/conf/all/forwarding"):
-                Path("/proc/sys/net", setting).write_text("1")
+            # With [fib], a host that does not forward offers no transit routes. One that does
+            # heeds router advertisements only with accept_ra = 2.
+            for setting, value in [("ipv4/ip_forward", 1), ("ipv6/conf/all/forwarding", 1),
+                                   ("ipv6/conf/default/accept_ra", 2)]:
+                Path("/proc/sys/net", setting).write_text(str(value))
 
     def close_with(self, cleanup: contextlib.ExitStack) -> None:
         cleanup.callback(os.close, self.descriptor)

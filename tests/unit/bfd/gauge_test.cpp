@@ -71,9 +71,11 @@ struct Link {
       std::vector<std::uint8_t> bytes;
       std::ranges::copy(packet.encode(), std::back_inserter(bytes));
       if (packet.tally) std::ranges::copy(packet.tally->encode(), std::back_inserter(bytes));
-      one.speaker.receive(
-          {.source = {other.address, 50000}, .single_hop = true, .ttl = full_ttl, .drops = one.drops},
-          bytes, arrival);
+      one.speaker.receive({.source = {other.address, 50000},
+                           .single_hop = true,
+                           .ttl = full_ttl,
+                           .drops = one.drops},
+                          bytes, arrival);
     }
     return one.speaker.advance(now);
   }
