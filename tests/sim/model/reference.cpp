@@ -143,6 +143,12 @@ bool may_go(Side side, const Prefix& prefix, const Route& route) {
   return is_customers(route, side.router.self.asn);
 }
 
+bool would_not_be_forwarded(Side side, const Prefix& prefix, const Route& route) {
+  const bool is_reflected = side.neighbor.relationship == internal && is_internal(route);
+  return !side.router.host.forwards[prefix.family()] && route.from != nullptr &&
+         !is_request(route) && !is_reflected && !keeps_next_hop(side.neighbor.exports, prefix);
+}
+
 void mark_request(Side side, const Route& route, Attributes& sent) {
   add(sent, Community::blackhole);
   if (side.neighbor.relationship != internal) return;
@@ -299,7 +305,7 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
     const std::optional<Attributes> sent = served(side, prefix, route);
     return sent && fits_in_an_update(side, prefix, *sent) ? sent : std::nullopt;
   }
-  if (!may_go(side, prefix, route)) return std::nullopt;
+  if (!may_go(side, prefix, route) || would_not_be_forwarded(side, prefix, route)) return std::nullopt;
   const Relationship to = side.neighbor.relationship;
   const Asn shown = side.neighbor.local_as.value_or(side.router.self.asn);
   Attributes sent = route.attributes;
@@ -334,10 +340,6 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
   if ((side.is_draining || route.is_last_resort) && to == internal) sent.local_pref = 0;
   if (!fits_in_an_update(side, prefix, sent)) return std::nullopt;
   if (names_the_recipient(side, route, sent)) return std::nullopt;
-  if (!side.router.host.forwards[prefix.family()] && route.from != nullptr && !is_request(route) &&
-      !(to == internal && is_internal(route)) && !keeps_next_hop(side.neighbor.exports, prefix)) {
-    return std::nullopt;
-  }
   return sent;
 }
 
