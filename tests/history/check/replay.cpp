@@ -117,10 +117,9 @@ void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
     // A suspect customer without BFD is poor too.
     const Periods penalties =
         link.relation == Relation::customer ? Periods::join({&flapping, &doubts}) : flapping;
-    feeds_.push_back(
-        {index, &connection, &end, surely_up_until(record_, timeline_, id_, link, connection),
-         with_restart(doubts, record_, life, link, connection),
-         penalties});
+    feeds_.push_back({index, &connection, &end,
+                      surely_up_until(record_, timeline_, id_, link, connection),
+                      with_restart(doubts, record_, life, link, connection), penalties});
     if (end.lost != forever) steps.push_back({end_of(end.lost), nullptr, feed, true});
     if (connection.ended() != forever) steps.push_back({end_of(connection.ended()), nullptr, feed});
   }

@@ -305,7 +305,8 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
     const std::optional<Attributes> sent = served(side, prefix, route);
     return sent && fits_in_an_update(side, prefix, *sent) ? sent : std::nullopt;
   }
-  if (!may_go(side, prefix, route) || would_not_be_forwarded(side, prefix, route)) return std::nullopt;
+  if (!may_go(side, prefix, route) || would_not_be_forwarded(side, prefix, route))
+    return std::nullopt;
   const Relationship to = side.neighbor.relationship;
   const Asn shown = side.neighbor.local_as.value_or(side.router.self.asn);
   Attributes sent = route.attributes;
