@@ -139,11 +139,15 @@ class RouterReplay {
   Millis out_of_date_since(PrefixId prefix, std::size_t link, Window window);
   void judge_gap(PrefixId prefix, std::size_t link);
   [[nodiscard]] bool was_owed_throughout(PrefixId prefix, std::size_t link, Window window) const;
+  // With its usual rank.
   [[nodiscard]] bool stood_throughout(const Offer& offer, Window window) const {
+    return was_usable_throughout(offer, window) && !may_be_poor(offer, window);
+  }
+  [[nodiscard]] bool was_usable_throughout(const Offer& offer, Window window) const {
     const Feed& feed = feeds_[offer.feed];
     return offer.from < window.since && offer.until > window.until &&
            feed.surely_up_until > window.until &&
-           !feed.doubts.overlaps(window.links_since, window.until) && !may_be_poor(offer, window);
+           !feed.doubts.overlaps(window.links_since, window.until);
   }
   [[nodiscard]] bool may_be_poor(const Offer& offer, Window window) const {
     return feeds_[offer.feed].penalties.overlaps(window.since, window.until);

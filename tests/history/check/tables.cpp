@@ -49,7 +49,7 @@ void RouterReplay::judge_absences(const std::vector<TableGroup>& table, Window w
   for (PrefixId prefix = 0; prefix < offers_.size(); ++prefix) {
     if (shown[prefix]) continue;
     for (const Offer& offer : offers_[prefix]) {
-      if (!stood_throughout(offer, window)) continue;
+      if (!was_usable_throughout(offer, window)) continue;
       findings_.broke(Rule::worse_route_installed, now_, [&] {
         return fmt::format("{} has no route to {}, in spite of {}", self_.name,
                            scenario_.prefixes.text(prefix), describe(&offer));

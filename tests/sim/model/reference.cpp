@@ -127,11 +127,18 @@ void keep_equals(const Blueprint& router, std::vector<Route>& routes, bool remov
   });
 }
 
+bool would_not_be_forwarded(Side side, const Prefix& prefix, const Route& route) {
+  const bool is_reflected = side.neighbor.relationship == internal && is_internal(route);
+  return !side.router.host.forwards[prefix.family()] && route.from != nullptr &&
+         !is_request(route) && !is_reflected && !keeps_next_hop(side.neighbor.exports, prefix);
+}
+
 bool may_go(Side side, const Prefix& prefix, const Route& route) {
   const NeighborPlan& to = side.neighbor;
   const Attributes& attributes = route.attributes;
   if (route.from == &to || !to.families[prefix.family()]) return false;
   if (attributes.has(Community::no_advertise)) return false;
+  if (would_not_be_forwarded(side, prefix, route)) return false;
   if (to.relationship == internal) {
     return !is_internal(route) || route.from->reflector_client || to.reflector_client;
   }
@@ -141,12 +148,6 @@ bool may_go(Side side, const Prefix& prefix, const Route& route) {
   if (to.relationship == customer || to.relationship == sibling) return true;
   if (attributes.path.empty()) return prefix.length() != 0;
   return is_customers(route, side.router.self.asn);
-}
-
-bool would_not_be_forwarded(Side side, const Prefix& prefix, const Route& route) {
-  const bool is_reflected = side.neighbor.relationship == internal && is_internal(route);
-  return !side.router.host.forwards[prefix.family()] && route.from != nullptr &&
-         !is_request(route) && !is_reflected && !keeps_next_hop(side.neighbor.exports, prefix);
 }
 
 void mark_request(Side side, const Route& route, Attributes& sent) {
@@ -305,8 +306,7 @@ std::optional<Attributes> exported(Side side, const Prefix& prefix, const Route&
     const std::optional<Attributes> sent = served(side, prefix, route);
     return sent && fits_in_an_update(side, prefix, *sent) ? sent : std::nullopt;
   }
-  if (!may_go(side, prefix, route) || would_not_be_forwarded(side, prefix, route))
-    return std::nullopt;
+  if (!may_go(side, prefix, route)) return std::nullopt;
   const Relationship to = side.neighbor.relationship;
   const Asn shown = side.neighbor.local_as.value_or(side.router.self.asn);
   Attributes sent = route.attributes;
