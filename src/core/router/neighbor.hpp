@@ -113,6 +113,7 @@ struct NeighborHistory {
   std::optional<Instant> last_suspect;
   std::uint64_t times_poor = 0;
   std::uint64_t updates_received = 0;
+  std::uint64_t malformed_updates = 0;
   OutputCounters sent;
 
   void carry(auto& archive) {
@@ -126,6 +127,7 @@ struct NeighborHistory {
     archive("last suspect?", last_suspect);
     archive("times poor?", times_poor);
     archive("updates received?", updates_received);
+    archive("malformed updates?", malformed_updates);
     archive("updates sent?", sent.updates);
     archive("prefixes sent?", sent.prefixes);
   }
