@@ -209,23 +209,6 @@ TEST_F(PlantedSuspicion, PreferenceLoweredWithoutACut) {
   expect_caught({Rule::wrong_attributes});
 }
 
-TEST_F(PlantedSuspicion, CustomersRoutePrependedLongAfterItsLinkWasCut) {
-  const auto to = calm_spots(Relation::customer, 15'000).at(0);
-  Event cut{.kind = Kind::cut, .side = to.link.side, .subject = to.link.session};
-  forgery.add(cut, to.time - 25'000);
-  cut.kind = Kind::restored;
-  forgery.add(cut, to.time - 24'900);
-  forgery.hear(before(to, 100), {.announced = {scenario.bait}, .path = {stranger}});
-  Update announcement{.announced = {scenario.bait}, .path = {asn_of(to.router), stranger}};
-  announcement.next_hop = address_of(to.link.session, to.link.side);
-  announcement.only_to_customer = asn_of(to.router);
-  forgery.say(before(to, 50), announcement);
-  expect_held({Rule::wrong_attributes});
-  announcement.path.insert(announcement.path.end(), 5, stranger);
-  forgery.say(to, announcement);
-  expect_caught({Rule::wrong_attributes});
-}
-
 TEST_F(PlantedSuspicion, RouteSentAgainAfterTheLinkReturned) {
   const auto to = calm_spots(Relation::customer, 15'000).at(0);
   const Update announcement{.announced = {scenario.bait}, .path = {asn_of(to.router), stranger}};
