@@ -133,11 +133,16 @@ bool would_not_be_forwarded(Side side, const Prefix& prefix, const Route& route)
          !is_request(route) && !is_reflected && !keeps_next_hop(side.neighbor.exports, prefix);
 }
 
+bool is_hidden(Side side, const Prefix& prefix, const Route& route) {
+  return side.hides != nullptr && !route.attributes.has(Community::blackhole) &&
+         (*side.hides)(prefix);
+}
+
 bool may_go(Side side, const Prefix& prefix, const Route& route) {
   const NeighborPlan& to = side.neighbor;
   const Attributes& attributes = route.attributes;
   if (route.from == &to || !to.families[prefix.family()]) return false;
-  if (attributes.has(Community::no_advertise)) return false;
+  if (attributes.has(Community::no_advertise) || is_hidden(side, prefix, route)) return false;
   if (would_not_be_forwarded(side, prefix, route)) return false;
   if (to.relationship == internal) {
     return !is_internal(route) || route.from->reflector_client || to.reflector_client;
