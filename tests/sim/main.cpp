@@ -25,6 +25,7 @@ struct CampaignOptions {
   bool has_upgrades = false;
   bool has_aggregates = false;
   bool has_rests = false;
+  bool has_quick_bfd = false;
   bool compares = false;
   bool is_narrated = false;
 };
@@ -49,6 +50,7 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
                             .has_upgrades = options.has_upgrades,
                             .has_aggregates = options.has_aggregates,
                             .has_rests = options.has_rests,
+                            .has_quick_bfd = options.has_quick_bfd,
                             .is_narrated = options.is_narrated,
                             .records_tables = options.compares};
   if (options.has_reloads) settings.weather = Weather::reloading;
@@ -64,13 +66,13 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
 
 std::string hint_for(const CampaignOptions& options, std::uint64_t seed) {
   return fmt::format(
-      "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
+      "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
       options.has_storms ? " --storms" : "", options.has_overlaps ? " --overlaps" : "",
       options.has_reloads ? " --reloads" : "", options.has_features ? " --features" : "",
       options.has_route_server ? " --route-server" : "", options.has_liars ? " --liars" : "",
       options.has_reflected_meds ? " --meds" : "", options.has_upgrades ? " --upgrades" : "",
-      options.has_aggregates ? " --aggregates" : "", options.has_rests ? " --rests" : "",
-      options.compares ? " --compare" : "", seed);
+      options.has_quick_bfd ? " --quick-bfd" : "", options.has_aggregates ? " --aggregates" : "",
+      options.has_rests ? " --rests" : "", options.compares ? " --compare" : "", seed);
 }
 
 int run_campaigns(const CampaignOptions& options) {
@@ -141,6 +143,8 @@ int main(int argc, char** argv) try {
   campaign->add_flag("--meds", options.has_reflected_meds, "send MEDs to members with reflectors");
   campaign->add_flag("--overlaps", options.has_overlaps, "let many origins' catalogs overlap")
       ->excludes("--storms", "--reloads");
+  campaign->add_flag("--quick-bfd", options.has_quick_bfd,
+                     "BFD is quick wherever it does not rest");
   campaign->add_flag("--aggregates", options.has_aggregates,
                      "routers aggregate, and hide specifics");
   campaign->add_flag("--rests", options.has_rests, "BFD rests on half of the links");
