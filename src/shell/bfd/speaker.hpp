@@ -88,7 +88,7 @@ struct Change {
   Heartbeat heartbeat = Heartbeat::absent;
   Instant silent_since = never;
   BfdTimes times{};
-  bool is_first_packet = false;  // of the neighbor's, since BGP ended
+  bool is_first_packet = false;          // of the neighbor's, since BGP ended
   std::optional<LinkReading> reading{};  // if it is set, nothing else is but the name
 
   // Whether it must end a BGP session that began at `since`.

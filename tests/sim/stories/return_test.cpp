@@ -51,7 +51,7 @@ TEST_F(ReturningLink, IsWaitedForAsEverIfTheNeighborCannotReply) {
 
 TEST_F(ReturningLink, MustAlsoLastASecondAfterARelapse) {
   cut_for(2s);
-  net.advance(3s);
+  net.advance(10s);  // any sooner, and the link would be poor
   cut_for(2s);
   net.advance(900ms);
   EXPECT_FALSE(is_in_use());
