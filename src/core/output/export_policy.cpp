@@ -100,6 +100,8 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.replaced_as,
                       of.removes_meds,
                       of.draining,
+                      of.forwards.ipv4,
+                      of.forwards.ipv6,
                       of.asks_to_linger,
                       of.four_byte_as,
                       of.extended_next_hop,
@@ -171,7 +173,12 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
                               : rewrite_for_internal(route, source, profile, prefix_class);
   if (route.assessment().is_served) remove_reasons(attributes_, profile.own_asn);
   if (was_request) mark_request(attributes_, route, profile.relationship == internal);
-  return finish_next_hop(verdict, family, profile);
+  const Verdict last = finish_next_hop(verdict, family, profile);
+  if (!profile.forwards[family] && last.accepted && !keeps_next_hop_ &&
+      profile.relationship != collector && is_transit(route.assessment())) [[unlikely]] {
+    return {false, not_forwarding};
+  }
+  return last;
 }
 
 inline Verdict ExportedRoute::finish_next_hop(Verdict verdict, Family family,

@@ -20,6 +20,7 @@ struct RouterSettings {
   MedStance meds;
   // Adds the rule by which that neighbor gets no routes inside our aggregates.
   std::function<void(Slot, ExportProfile&)> hide_specifics{};
+  PerFamily<bool> forwards{true, true};  // unless the kernel that has our routes does not
 
   [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
   [[nodiscard]] Speaker self_towards(const SessionConfig& neighbor) const {

@@ -195,6 +195,8 @@ void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant arrival) {
   if (entry->single_hop != envelope.single_hop && packet->your_discriminator == 0 &&
       packet->state == State::down)
     return;
+  entry->gauge.receive(packet->tally, envelope.drops, arrival);
+  if (packet->tally && packet->tally->is_probe) return;
   if (before != State::up) {
     note_first_packet(*entry, arrival);
     if (!entry->is_hailed && arrival < entry->first_heard + entry->peer.head_start_of_bgp) return;
@@ -231,8 +233,24 @@ Instant Speaker::advance(Instant now) {
     report_change(entry, before, now);
     next_check = std::min(next_check, entry.session.next_silence_check());
   }
-  const Instant next = std::min(next_check, next_transmission());
+  const Instant next = std::min({next_check, next_transmission(), run_gauges(now)});
   next_advance_ = std::max(next, now);
+  return next;
+}
+
+// A link whose BFD rests has an end that lacks processor time, and gets no more work.
+Instant Speaker::run_gauges(Instant now) {
+  Instant next = never;
+  turns_.begin_round();
+  for (Entry& entry : entries_) {
+    entry.gauge.set_on(entry.peer.is_gauged && entry.session.state() == State::up &&
+                       !entry.session.times().is_at_rest());
+    while (const auto probe = entry.gauge.poll_probe(turns_, entry.peer.large_probe != 0, now))
+      send_(entry.peer, entry.destination_port(), *probe);
+    next = std::min(next, entry.gauge.next_probe());
+    if (const auto reading = entry.gauge.take_reading(now); reading && entry.forget_at == never)
+      report_({.name = entry.peer.name, .reading = reading});
+  }
   return next;
 }
 
@@ -283,7 +301,8 @@ void Speaker::transmit(Entry& entry, Instant now) {
   if (!entry.is_running()) return;
   entry.session.set_resting(is_resting_ && entry.peer.is_optional);
   entry.session.allow_quick(has_time_to_spare_ && entry.peer.may_be_quick);
-  while (const std::optional<Packet> packet = entry.session.poll_transmit(now)) {
+  while (std::optional<Packet> packet = entry.session.poll_transmit(now)) {
+    entry.gauge.stamp(*packet, now);
     send_(entry.peer, entry.destination_port(), *packet);
     jitter_ = std::uniform_real_distribution{0.7, 1.0}(random_);  // late, for fewer packets
   }
