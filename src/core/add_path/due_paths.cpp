@@ -92,17 +92,11 @@ bool DuePaths::is_new_ghost(OfferId offer, PrefixGroup& ids) {
   return true;
 }
 
-// If it is in our bank.
-SlotMask DuePaths::sender_of(OfferId offer) const {
-  const Slot sender = table_.neighbor_of(table_.offers.source_of(offer));
-  return sender != local_slot && bank_of(sender) == bank_.bank() ? mask_of(sender) : 0;
-}
-
 // It holds a path from us, and shows no other. A ghost is then better than a withdrawal, since a
 // working route may be hidden behind it.
 bool DuePaths::depends_on_us(const Row& routes, PrefixId id) const {
   return held_.has_any(id) && std::ranges::none_of(routes.offers(), [this](OfferId offer) {
-           return sender_of(offer) == bit(position_) && table_.is_eligible(offer);
+           return sender_of(table_, offer, bank_) == bit(position_) && table_.is_eligible(offer);
          });
 }
 
@@ -121,28 +115,6 @@ Reach DuePaths::reach_to_stand_in_for(const DuePath& path) const {
   const Reach reach = table_.offers[path.offer].assessment().reach;
   const bool is_internal = bank_[position_].profile.relationship == Relationship::internal;
   return is_internal && reach <= Reach::everyone ? reach : Reach::nobody;
-}
-
-SlotMask DuePaths::due_alike(RowId row, PrefixGroup ids, SlotMask among) const {
-  const auto keep_our_side_of = [&](SlotMask those) {
-    among &= (those & bit(position_)) != 0 ? those : ~those;
-  };
-  keep_our_side_of(ghosts_.reflectors(bank_.bank()));
-  for (const OfferId id : table_.rows[row].offers()) {
-    if (among == 0 || !table_.offers.rank(id).is_eligible()) continue;
-    effort::spend(3);
-    const Offer offer = table_.offers[id];
-    keep_our_side_of(bank_.audience(table_, id, family_of(id)));
-    keep_our_side_of(sender_of(id));
-    keep_our_side_of(bank_.at_next_hop(table_, id));
-    for (const unsigned place : SetBits{offer.is_tailed() ? ids.prefixes : 0})
-      keep_our_side_of(bank_.on_tail(label_of(table_, id, prefix_id(ids.page, place))));
-    if (bank_[position_].profile.server && offer.assessment().is_steered()) {
-      const Steering steering{bank_, offer};
-      among &= steering.with_prepends(steering.prepends_for(position_));
-    }
-  }
-  return among;
 }
 
 bool DuePaths::add(OfferId offer, const Row& routes, PrefixGroup& ids) {
@@ -169,10 +141,21 @@ void DuePaths::lower_local_pref(DuePath& path, std::uint32_t value) const {
   path.route.change_local_pref(value, family_of(path.offer), bank_[position_].profile);
 }
 
-Cell DuePaths::cell_for(const DuePath& path) const {
-  const auto [head, attributes] = path.route.message().encoded();
+Cell DuePaths::cell_for(const DuePath& path) {
+  const ExportProfile& profile = bank_[position_].profile;
+  const Family family = family_of(path.offer);
+  const std::optional<NextHop>& stand_in = basis_.next_hop[family];
+  const UpdateTemplate* message = &path.route.message();
+  if (path.route.has_our_next_hop() && stand_in && stand_in != profile.next_hop[family]) {
+    on_basis_ = path.route.attributes();
+    on_basis_.next_hop = stand_in->address;
+    on_basis_.link_local_next_hop = stand_in->link_local;
+    digested_.set(on_basis_, family, profile.four_byte_as);
+    message = &digested_;
+  }
+  const auto [head, attributes] = message->encoded();
   const std::uint64_t hash = XXH3_64bits_withSeed(
-      attributes.data(), attributes.size(), XXH3_64bits_withSeed(head.data(), head.size(), seed_));
+      attributes.data(), attributes.size(), XXH3_64bits_withSeed(head.data(), head.size(), basis_.seed));
   return {hash >> (64 - Cell::digest_bits) | Cell::is_current, table_.offers.source_of(path.offer)};
 }
 

@@ -5,7 +5,7 @@
 
 #include "core/add_path/ghosts.hpp"
 #include "core/add_path/held_paths.hpp"
-#include "core/output/recipients.hpp"
+#include "core/add_path/likeness.hpp"
 
 namespace kestrel {
 
@@ -15,13 +15,21 @@ struct DuePath {
   ExportedRoute route;
 };
 
+// What digests are made with. Neighbors choose what is digested, so the seed must be secret.
+struct DigestBasis {
+  std::uint64_t seed = 0;
+  // In place of ours, so that recipients on many links have one digest.
+  PerFamily<std::optional<NextHop>> next_hop{};
+
+  bool operator==(const DigestBasis&) const = default;
+};
+
 // Whether they are one path, though the first may have left with a lowered LOCAL_PREF.
 bool is_form_of(Cell sent, Cell unlowered);
 
 // Works out the paths that one recipient should hold, in the bytes that it would get.
 class DuePaths {
  public:
-  // Neighbors choose what is digested, so the seed must be secret.
   DuePaths(const Table& table, const Recipients& bank, unsigned position, const HeldPaths& held,
            Ghosts& ghosts, std::uint64_t seed)
       : table_{table},
@@ -29,7 +37,7 @@ class DuePaths {
         position_{position},
         held_{held},
         ghosts_{ghosts},
-        seed_{seed} {}
+        basis_{seed} {}
 
   // Narrows some prefixes of the row to those that are due the same paths as the lowest. The
   // result is valid until the next call.
@@ -39,32 +47,34 @@ class DuePaths {
   // The reach that a path needs to stand in for this one. With less, an iBGP neighbor that turned
   // to it would withdraw the prefix from some of its own neighbors.
   [[nodiscard]] Reach reach_to_stand_in_for(const DuePath& path) const;
-  // Those of `among`, who have the recipient's profile, that are due the same for these prefixes.
-  [[nodiscard]] SlotMask due_alike(RowId row, PrefixGroup ids, SlotMask among) const;
+  [[nodiscard]] Traits traits(RowId row, PrefixGroup ids) const {
+    return {table_, ghosts_, row, ids, bank_, position_};
+  }
 
-  [[nodiscard]] std::uint64_t seed() const { return seed_; }
-  void set_seed(std::uint64_t seed) { seed_ = seed; }
+  [[nodiscard]] const DigestBasis& basis() const { return basis_; }
+  void set_basis(const DigestBasis& basis) { basis_ = basis; }
 
  private:
   bool is_new_ghost(OfferId offer, PrefixGroup& ids);
-  [[nodiscard]] SlotMask sender_of(OfferId offer) const;
   [[nodiscard]] bool depends_on_us(const Row& routes, PrefixId id) const;
   bool add(OfferId offer, const Row& routes, PrefixGroup& ids);
   bool encode(OfferId offer, PrefixGroup& ids, DuePath& path);
   void lower_local_pref(DuePath& path, std::uint32_t value) const;
-  [[nodiscard]] Cell cell_for(const DuePath& path) const;
+  Cell cell_for(const DuePath& path);
 
   const Table& table_;
   const Recipients& bank_;
   unsigned position_;
   const HeldPaths& held_;
   Ghosts& ghosts_;
-  std::uint64_t seed_;
+  DigestBasis basis_;
   std::vector<DuePath> paths_;  // they keep their memory, so only the first few count
   std::size_t count_ = 0;
   DuePath checked_;
   Attributes unfiltered_;
   Attributes in_use_;
+  Attributes on_basis_;
+  UpdateTemplate digested_;
 };
 
 }  // namespace kestrel

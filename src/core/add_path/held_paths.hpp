@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "core/add_path/prefix_queue.hpp"
 #include "core/base/add_path.hpp"
 #include "core/table/budget.hpp"
 
@@ -30,30 +31,37 @@ constexpr PathIdentifier path_id_of(std::size_t cell) {
   return static_cast<PathIdentifier>(cell + 1);
 }
 
-// One recipient's Adj-RIB-Out, at 8 bytes a path. The prefixes of a page have equally many cells.
+// An Adj-RIB-Out, at 8 bytes a path. The prefixes of a page have equally many cells.
 class HeldPaths {
  public:
-  HeldPaths(Budget& budget, Slot recipient) : budget_{budget}, recipient_{recipient} {}
+  HeldPaths(Budget& budget, Slot payer) : budget_{budget}, payer_{payer} {}
+
+  // The session that ends if it needs more memory than is left.
+  [[nodiscard]] Slot payer() const { return payer_; }
+  void charge(Slot payer) { payer_ = payer; }
 
   [[nodiscard]] std::size_t count() const { return count_; }
+  [[nodiscard]] std::size_t count_in(PrefixGroup ids) const;
   // Those that have any path.
-  [[nodiscard]] PrefixMask prefixes_in(PageId page) const {
-    return page < pages_.size() ? pages_[page].held : 0;
+  [[nodiscard]] PrefixMask prefixes_in(PageId id) const {
+    const Page* page = find(id);
+    return page != nullptr ? page->held : 0;
   }
   [[nodiscard]] bool has_any(PrefixId id) const {
     return (prefixes_in(page_of(id)) & bit(place_of(id))) != 0;
   }
-  [[nodiscard]] std::size_t cells_of(PrefixId id) const {
-    return page_of(id) < pages_.size() ? pages_[page_of(id)].layers.size() : 0;
-  }
+  [[nodiscard]] std::size_t cells_of(PrefixId id) const { return layers_of(page_of(id)).size(); }
   [[nodiscard]] Cell at(PrefixId id, std::size_t cell) const {
-    return cell < cells_of(id) ? pages_[page_of(id)].layers[cell][place_of(id)] : Cell{};
+    const auto layers = layers_of(page_of(id));
+    return cell < layers.size() ? layers[cell].cells[place_of(id)] : Cell{};
   }
 
   // Those of the prefixes that have the same cells as the lowest.
   [[nodiscard]] PrefixMask like_the_first(PrefixGroup ids) const;
-  [[nodiscard]] bool agrees_with(const HeldPaths& other, PrefixGroup ids) const;
+  // Those that have the same cells in both.
+  [[nodiscard]] PrefixMask agreement_with(const HeldPaths& other, PrefixGroup ids) const;
   void copy(const HeldPaths& other, PrefixGroup ids);
+  void forget(PrefixGroup ids);
 
   void set(PrefixId id, std::size_t cell, Cell path);
   // The cell must not be empty.
@@ -61,21 +69,35 @@ class HeldPaths {
   void mark_for_resending(PageId page);
 
  private:
-  using Layer = std::array<Cell, page_size>;
+  struct Layer {
+    PrefixMask used = 0;
+    std::array<Cell, page_size> cells;
+  };
   struct Page {
     PrefixMask held = 0;
     std::vector<Layer> layers;
   };
 
-  [[nodiscard]] std::span<const Layer> layers_of(PageId page) const {
-    return page < pages_.size() ? pages_[page].layers : std::span<const Layer>{};
+  // Null if it has no path.
+  [[nodiscard]] Page* find(PageId id) const {
+    if (id == sought_) [[likely]]
+      return found_;
+    const auto found = pages_.find(sought_ = id);
+    return found_ = found == pages_.end() ? nullptr : &found->second;
+  }
+  [[nodiscard]] std::span<const Layer> layers_of(PageId id) const {
+    const Page* page = find(id);
+    return page != nullptr ? page->layers : std::span<const Layer>{};
   }
   Page& make_room(PageId id, std::size_t cells);
-  void free_if_empty(Page& page);
+  void empty(Layer& layer, PrefixMask places);
+  void free_if_empty(PageId id);
 
   Budget& budget_;
-  Slot recipient_;
-  std::vector<Page> pages_;
+  Slot payer_;
+  mutable boost::unordered_flat_map<PageId, Page> pages_;
+  mutable PageId sought_ = 0;
+  mutable Page* found_ = nullptr;
   std::size_t count_ = 0;
 };
 

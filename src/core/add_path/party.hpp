@@ -1,42 +1,32 @@
 #pragma once
 
-#include "core/add_path/path_writer.hpp"
+#include "core/add_path/path_sender.hpp"
 
 namespace kestrel {
 
-class PathSender;
-
-// During one sender's round, the others of its bank that have its profile and room in their
-// sockets. Wherever they hold what the leader holds and are due the same, they *ride* with it: they
-// get a copy of its messages, and no decision is made for them.
-class Party {
+// During one recipient's own round, the others of its bank that have its profile and room in their
+// sockets. They ride wherever they are owed the same, hold the same and are due the same. That
+// serves those who are in no group, or have all fallen behind theirs.
+class Party final : public Riders {
  public:
-  Party(const Recipients& bank, unsigned leader) : bank_{bank}, leader_{bank[leader]} {}
+  explicit Party(PathSender& leader) : leader_{leader} {}
 
-  void add(unsigned position, PathSender& sender) {
-    members_ |= bit(position);
-    senders_[position] = &sender;
-  }
+  // For one of the same bank.
+  void admit_if_alike(PathSender& sender);
   [[nodiscard]] SlotMask members() const { return members_; }
   PathSender& operator[](unsigned position) const { return *senders_[position]; }
 
-  // These get what the leader writes from now on. End with none.
-  void set_riders(SlotMask riders, PathWriter& writer) {
-    if (riders == riders_) return;
-    writer.finish();
-    for (const unsigned position : SetBits{std::exchange(riders_, riders)}) {
-      const Recipient& rider = bank_[position];
-      rider.out->append(leader_.out->bytes().subspan(copied_));
-      rider.counters->updates += leader_.counters->updates - counted_.updates;
-      rider.counters->prefixes += leader_.counters->prefixes - counted_.prefixes;
-    }
-    copied_ = leader_.out->size();
-    counted_ = *leader_.counters;
-  }
+  // Appends one round of the leader's messages, and gives the others their share.
+  void fill();
 
  private:
-  const Recipients& bank_;
-  const Recipient& leader_;
+  void board(PrefixGroup& ids, Queue queue) override { set_riders(choose_riders(ids, queue)); }
+  void conclude(const Outcome& outcome, Queue queue) override;
+  void alight() override { set_riders(0); }
+  SlotMask choose_riders(PrefixGroup& ids, Queue queue) const;
+  void set_riders(SlotMask riders);
+
+  PathSender& leader_;
   std::array<PathSender*, bank_size> senders_{};
   SlotMask members_ = 0;
   SlotMask riders_ = 0;

@@ -8,7 +8,7 @@ namespace kestrel {
 
 // Some prefixes may be due other paths.
 struct PathNews {
-  enum class Kind : std::uint8_t { offer, installed_route, end_of_wait };
+  enum class Kind : std::uint8_t { offer, installed_route, end_of_wait, lone };
 
   Kind kind = Kind::offer;
   PrefixGroup ids;

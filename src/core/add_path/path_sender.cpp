@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
-#include "core/output/rounds.hpp"
 
+#include "core/add_path/path_group.hpp"
 #include "core/add_path/stranded_prefixes.hpp"
+#include "core/output/rounds.hpp"
 #include "core/output/route_writer.hpp"
 
 namespace kestrel {
@@ -19,25 +20,34 @@ constexpr Staleness unreachable{Fate::lost, std::numeric_limits<Slot>::max()};
 using Cells = boost::container::small_vector<std::size_t, 8>;
 
 // The cell for each path: the one that has it already, or else the one with its source's last
-// route, or else one whose path must go, or else an empty one.
-Cells cells_for(std::span<const DuePath> due, const HeldPaths& held, PrefixId id) {
+// route, or else one whose path must go, or else an empty one. Where that leaves a choice, a
+// member takes its model's cell, so that it can follow again.
+Cells cells_for(std::span<const DuePath> due, const HeldPaths& held, const HeldPaths* model,
+                PrefixId id) {
   constexpr std::size_t none = SIZE_MAX;
   Cells cells(due.size(), none);
-  const std::size_t count = std::max(held.cells_of(id), due.size());
+  const std::size_t count =
+      std::max({held.cells_of(id), due.size(), model != nullptr ? model->cells_of(id) : 0});
   const auto assign = [&](const auto& suits) {
     for (std::size_t path = 0; path < due.size(); ++path) {
       for (std::size_t cell = 0; cell < count && cells[path] == none; ++cell) {
-        if (suits(held.at(id, cell), due[path].cell) && std::ranges::count(cells, cell) == 0)
-          cells[path] = cell;
+        if (suits(cell, due[path].cell) && std::ranges::count(cells, cell) == 0) cells[path] = cell;
       }
     }
   };
+  const auto is_used = [&](std::size_t cell) { return !held.at(id, cell).is_empty(); };
+  const auto is_models = [&](std::size_t cell, Cell path) { return model->at(id, cell) == path; };
   if (held.has_any(id)) {
-    assign([](Cell old, Cell path) { return old.digest == path.digest; });
-    assign([](Cell old, Cell path) { return !old.is_empty() && old.source == path.source; });
-    assign([](Cell old, Cell /*path*/) { return !old.is_empty(); });
+    assign([&](std::size_t cell, Cell path) { return held.at(id, cell).digest == path.digest; });
+    assign([&](std::size_t cell, Cell path) {
+      return is_used(cell) && held.at(id, cell).source == path.source;
+    });
+    if (model != nullptr)
+      assign([&](std::size_t cell, Cell path) { return is_used(cell) && is_models(cell, path); });
+    assign([&](std::size_t cell, Cell /*path*/) { return is_used(cell); });
   }
-  assign([](Cell /*old*/, Cell /*path*/) { return true; });
+  if (model != nullptr) assign(is_models);
+  assign([](std::size_t /*cell*/, Cell /*path*/) { return true; });
   effort::spend(2 + count * due.size());
   return cells;
 }
@@ -57,17 +67,67 @@ PathSender::PathSender(Table& table, Waits& waits, Ghosts& ghosts, const Recipie
 void PathSender::begin(bool owes_end_of_rib) {
   has_begun_ = true;
   owes_end_of_rib_ = owes_end_of_rib;
+  next_hop_ = recipient().profile.next_hop;
   for (PageId page = 0; owes_end_of_rib && page < table_.page_count(); ++page)
-    before_end_of_rib_.add({page, table_.prefixes.used(page)});
+    before_end_of_rib_.add({page, own_in(page)});
   outdate_all();
 }
 
 void PathSender::resend(Family family) {
   for (PageId page = 0; page < table_.page_count(); ++page) {
-    if (table_.prefixes.family(page) != family) continue;
+    if (table_.prefixes.family(page) == family) to_resend_.add({page, table_.prefixes.used(page)});
+  }
+}
+
+void PathSender::go_on_resending(std::size_t pages) {
+  for (; pages > 0 && !to_resend_.empty(); --pages) {
+    const PageId page = to_resend_.front().page;
+    to_resend_.remove(to_resend_.front());
+    effort::spend(page_size);
+    if (group_ != nullptr) group_->part(*this, {page, models_record()->prefixes_in(page)});
     held_.mark_for_resending(page);
     outdate({page, held_.prefixes_in(page)});
   }
+}
+
+const HeldPaths* PathSender::models_record() const {
+  return group_ != nullptr ? &group_->model().held_ : nullptr;
+}
+
+const HeldPaths& PathSender::record_of(PrefixId id) const {
+  const bool follows = group_ != nullptr && (own_in(page_of(id)) & bit(place_of(id))) == 0;
+  return follows ? *models_record() : held_;
+}
+
+std::size_t PathSender::count() const {
+  if (group_ == nullptr) return held_.count();
+  std::size_t count = held_.count() + models_record()->count();
+  for (const auto& [page, prefixes] : apart_) count -= models_record()->count_in({page, prefixes});
+  return count;
+}
+
+PrefixMask PathSender::own_in(PageId page) const {
+  return group_ != nullptr ? apart_.in_page(page) : table_.prefixes.used(page);
+}
+
+PrefixMask PathSender::owed_in(PageId page) const {
+  return losses_.in_page(page) | changes_.in_page(page) | additions_.in_page(page) |
+         waiting_.in_page(page) | before_end_of_rib_.in_page(page);
+}
+
+void PathSender::take_over(const PathSender& model, PrefixGroup ids) {
+  effort::spend(20);
+  const auto among = [=](const auto& set) {
+    return PrefixGroup{ids.page, ids.prefixes & set.in_page(ids.page)};
+  };
+  held_.copy(model.held_, ids);
+  losses_.copy(model.losses_, ids);
+  changes_.copy(model.changes_, ids);
+  additions_.copy(model.additions_, ids);
+  lone_.add(among(model.lone_));
+  waiting_.add(among(model.waiting_));
+  waiting_losses_.add(among(model.waiting_losses_));
+  if (owes_end_of_rib_) before_end_of_rib_.add(among(model.before_end_of_rib_));
 }
 
 void PathSender::outdate(PrefixGroup ids, Staleness staleness) {
@@ -90,6 +150,10 @@ void PathSender::follow(const PathNews& news) {
     wake(ids, news.staleness);
     return;
   }
+  if (news.kind == lone) {
+    if (has_begun_) lone_.add(ids);
+    return;
+  }
   if (table_.neighbor_of(news.staleness.source) == slot_ && takes_one_path()) {
     // The recipient's own offer is no path of its, but the rank of its backup depends on it.
     if (news.kind == offer) {
@@ -109,11 +173,22 @@ void PathSender::follow(const PathNews& news) {
 }
 
 void PathSender::outdate_all() {
-  for (PageId page = 0; page < table_.page_count(); ++page)
-    outdate({page, table_.prefixes.used(page)});
+  if (group_ == nullptr) {
+    for (PageId page = 0; page < table_.page_count(); ++page) outdate({page, own_in(page)});
+    return;
+  }
+  std::vector<PrefixGroup> all;
+  for (const auto& [page, prefixes] : apart_) all.push_back({page, prefixes});
+  std::ranges::sort(all, {}, &PrefixGroup::page);
+  for (const PrefixGroup ids : all) outdate(ids);
 }
 
 void PathSender::review() {
+  for (const Family family : all_families) {
+    // A member's digests do not show it.
+    const std::optional<NextHop>& ours = recipient().profile.next_hop[family];
+    if (std::exchange(next_hop_[family], ours) != ours && group_ != nullptr) resend(family);
+  }
   outdate_all();
   gate_.expect_withdrawals();
 }
@@ -134,7 +209,9 @@ void PathSender::begin_turn(bool is_walking) {
   losses_.end_batches();
   changes_.end_batches();
   behind_since_ = losses_.empty() ? never : std::min(behind_since_, waits_.now());
-  gate_.begin_turn(is_walking && held_.count() != 0);
+  // Its model may yet hand it withdrawals.
+  gate_.begin_turn((is_walking && held_.count() != 0) ||
+                   (group_ != nullptr && !group_->model().gate_.is_at_rest()));
 }
 
 void PathSender::begin_rescue() {
@@ -157,32 +234,54 @@ bool PathSender::is_full(const effort::Meter& round, unsigned quarters) const {
          round.steps() >= steps_in_a_round / 4 * quarters;
 }
 
-bool PathSender::can_fill() const {
-  return (has_urgent_news() || (!additions_.empty() && gate_.is_open()) ||
-          (owes_end_of_rib_ && before_end_of_rib_.empty())) &&
-         recipient().out->empty() && !table_.budget.has_refused(slot_);
+bool PathSender::has_room() const {
+  return recipient().out->empty() && !table_.budget.has_refused(slot_);
 }
 
-bool PathSender::may_ride_with(const PathSender& leader) const {
-  if (this == &leader || needs_own_round_ || is_rescuing() || !can_fill()) return false;
-  const ExportProfile& ours = recipient().profile;
-  const ExportProfile& its = leader.recipient().profile;
-  return due_.seed() == leader.due_.seed() && ours.path_ids == its.path_ids &&
-         ours.reflector_client == its.reflector_client && ours.next_hop == its.next_hop &&
-         ours.takes_paths_like(its) && ours.encodes_like(its);
+bool PathSender::has_work() const {
+  return has_urgent_news() || (!additions_.empty() && gate_.is_open());
 }
 
-void PathSender::fill(Party& party) {
+bool PathSender::is_end_of_rib_due() const {
+  return owes_end_of_rib_ && before_end_of_rib_.empty() &&
+         (group_ == nullptr || group_->model().before_end_of_rib_.empty());
+}
+
+bool PathSender::can_fill() const { return (has_work() || is_end_of_rib_due()) && has_room(); }
+
+// They take at most half of the round.
+void PathSender::send_lone_news(const effort::Meter& meter, Riders& riders) {
+  while (!lone_.empty() && !is_full(meter, 2)) {
+    const auto [page, prefixes] = lone_.front();
+    for (const Queue queue :
+         {&PathSender::losses_, &PathSender::changes_, &PathSender::additions_}) {
+      const PrefixGroup ids{page, prefixes & (this->*queue).in_page(page)};
+      if (ids.prefixes == 0 || (queue == &PathSender::additions_ && !gate_.is_at_rest())) continue;
+      serve(ids, queue, meter, 4, riders);
+      writer_.finish();
+    }
+    lone_.remove({page, prefixes});
+  }
+  riders.alight();
+}
+
+void PathSender::send_urgent_news(const effort::Meter& meter, Riders& riders) {
   needs_own_round_ = false;
-  const effort::Meter meter;
   if (rescued_pages_) rescue(*rescued_pages_, meter);
-  serve(&PathSender::losses_, meter, party);
+  send_lone_news(meter, riders);
+  serve(&PathSender::losses_, meter, riders);
   if (losses_.empty()) behind_since_ = never;
-  serve(&PathSender::changes_, meter, party);
+  serve(&PathSender::changes_, meter, riders);
   gate_.open_if_clear();
-  for (const unsigned position : SetBits{party.members()}) party[position].gate_.open_if_clear();
-  if (gate_.is_open()) serve(&PathSender::additions_, meter, party);
-  if (!before_end_of_rib_.empty() || !std::exchange(owes_end_of_rib_, false)) return;
+}
+
+void PathSender::send_additions(const effort::Meter& meter, Riders& riders) {
+  if (gate_.is_open()) serve(&PathSender::additions_, meter, riders);
+}
+
+void PathSender::send_end_of_rib() {
+  if (!is_end_of_rib_due()) return;
+  owes_end_of_rib_ = false;
   for (const Family family : all_families) {
     if (recipient().profile.families[family]) encode_end_of_rib(family, *recipient().out);
   }
@@ -194,54 +293,32 @@ bool PathSender::may_add_from(Queue queue) const {
 
 // Each queue takes a step even in a full round, so that churn in one cannot stop the next. Replaced
 // routes have a deadline too, so losses leave them a quarter of the round.
-void PathSender::serve(Queue queue, const effort::Meter& meter, Party& party) {
+void PathSender::serve(Queue queue, const effort::Meter& meter, Riders& riders) {
   const unsigned quarters = queue == &PathSender::losses_ && !changes_.empty() ? 3 : 4;
-  for (bool has_room = true; has_room && !(this->*queue).empty();) {
-    PrefixGroup ids = (this->*queue).next();
-    const SlotMask riders = choose_riders(ids, queue, party);
-    party.set_riders(riders, writer_);
-    Outcome outcome{{ids.page, 0}};
-    while (has_room && ids.prefixes != 0) {
-      send_some(ids, queue, outcome);
-      ids.prefixes &= ~outcome.served.prefixes;
-      has_room = !is_full(meter, quarters);
-    }
-    conclude(outcome, queue);
-    for (const unsigned position : SetBits{riders}) {
-      party[position].held_.copy(held_, outcome.served);
-      party[position].conclude(outcome, queue);
-    }
-  }
-  party.set_riders(0, writer_);
+  for (bool has_room = true; has_room && !(this->*queue).empty();)
+    has_room = serve((this->*queue).next(), queue, meter, quarters, riders);
+  riders.alight();
   writer_.finish();
 }
 
-// Narrows the prefixes to those that have the same riders as the lowest.
-SlotMask PathSender::choose_riders(PrefixGroup& ids, Queue queue, const Party& party) const {
-  SlotMask candidates = 0;
-  for (const unsigned position : SetBits{party.members()}) {
-    const PathSender& other = party[position];
-    if (((other.*queue).in_page(ids.page) & bit(lowest_bit(ids.prefixes))) != 0 &&
-        other.may_add_from(queue) == may_add_from(queue))
-      candidates |= bit(position);
+// Returns whether the round has room for more.
+bool PathSender::serve(PrefixGroup ids, Queue queue, const effort::Meter& meter, unsigned quarters,
+                       Riders& riders) {
+  if (ids.prefixes != 0) riders.expect(ids);
+  bool has_room = true;
+  while (has_room && ids.prefixes != 0) {
+    PrefixGroup part = ids;
+    riders.board(part, queue);
+    Outcome outcome{{ids.page, 0}};
+    while (has_room && part.prefixes != 0) {
+      send_some(part, queue, outcome);
+      part.prefixes &= ~outcome.served.prefixes;
+      has_room = !is_full(meter, quarters);
+    }
+    riders.conclude(outcome, queue);
+    ids.prefixes &= ~outcome.served.prefixes;
   }
-  if (candidates == 0) return 0;
-
-  std::optional<SlotMask> due_alike;
-  const PrefixGroup in_use{ids.page, ids.prefixes & table_.prefixes.used(ids.page)};
-  table_.rows.for_each_row(in_use, [&](PrefixGroup part, RowId row) {
-    const SlotMask those = due_.due_alike(row, part, candidates);
-    if (!due_alike) due_alike = those;
-    if (those != due_alike) ids.prefixes &= ~part.prefixes;
-  });
-  SlotMask riders = 0;
-  for (const unsigned position : SetBits{due_alike.value_or(candidates)}) {
-    const PathSender& other = party[position];
-    if ((ids.prefixes & ~(other.*queue).in_page(ids.page)) == 0 &&
-        other.held_.agrees_with(held_, ids))
-      riders |= bit(position);
-  }
-  return riders;
+  return has_room;
 }
 
 void PathSender::conclude(const Outcome& outcome, Queue queue) {
@@ -257,6 +334,7 @@ void PathSender::conclude(const Outcome& outcome, Queue queue) {
   additions_.add({page, outcome.put_off});
   before_end_of_rib_.remove(
       {page, compared.prefixes & ~outcome.waiting & ~additions_.in_page(page)});
+  if (group_ != nullptr) group_->reunite(*this, outcome.served);
 }
 
 // Serves those of the prefixes that are due the same as the lowest.
@@ -344,7 +422,7 @@ bool PathSender::waits_among_additions(Cell old, Cell due, Queue queue) const {
 void PathSender::send(PrefixGroup ids, RowId row, std::span<const DuePath> due, Pace pace,
                       Queue queue, Outcome& outcome) {
   const PrefixId first = first_of(ids);
-  const Cells cells = cells_for(due, held_, first);
+  const Cells cells = cells_for(due, held_, models_record(), first);
   const auto is_held = [&](const DuePath& path) {
     return held_.at(first, cells[&path - due.data()]).digest == path.cell.digest;
   };
@@ -429,25 +507,26 @@ void PathSender::withdraw(PrefixGroup ids, std::size_t cell) {
 }
 
 std::size_t PathSender::backlog() const {
-  std::size_t count = 0;
-  for (PageId page = 0; !is_settled() && page < table_.page_count(); ++page)
-    count += count_bits(losses_.in_page(page) | changes_.in_page(page) | additions_.in_page(page));
-  return count;
+  PrefixSet all;
+  for (const PrefixRota* queue : {&losses_, &changes_, &additions_}) queue->add_to(all);
+  for (const auto& [page, prefixes] : to_resend_.set()) all.add({page, prefixes});
+  return all.size();
 }
 
 std::vector<PathSender::Report> PathSender::report(PrefixId id) const {
   PrefixGroup ids = group_of(id);
   const std::span<const DuePath> due = due_.find(table_.rows.row_of(id), ids);
-  const Cells cells = cells_for(due, held_, id);
+  const HeldPaths& record = record_of(id);
+  const Cells cells = cells_for(due, record, models_record(), id);
   std::vector<Report> reports;
   for (std::size_t rank = 0; rank < due.size(); ++rank) {
-    const Cell held = held_.at(id, cells[rank]);
+    const Cell held = record.at(id, cells[rank]);
     reports.push_back({path_id_of(cells[rank]), Route{table_, due[rank].offer, id},
                        due[rank].route.attributes(), !held.is_empty(),
                        held.digest == due[rank].cell.digest});
   }
-  for (std::size_t cell = 0; cell < held_.cells_of(id); ++cell) {
-    if (std::ranges::count(cells, cell) == 0 && !held_.at(id, cell).is_empty())
+  for (std::size_t cell = 0; cell < record.cells_of(id); ++cell) {
+    if (std::ranges::count(cells, cell) == 0 && !record.at(id, cell).is_empty())
       reports.push_back({.id = path_id_of(cell), .is_held = true});
   }
   return reports;

@@ -4,15 +4,19 @@
 #include <optional>
 #include <vector>
 
-#include "core/add_path/party.hpp"
 #include "core/add_path/path_news.hpp"
+#include "core/add_path/path_writer.hpp"
+#include "core/add_path/riders.hpp"
 #include "core/add_path/swap_gate.hpp"
 #include "core/output/waits.hpp"
 #include "core/selection/route.hpp"
 
 namespace kestrel {
 
-// Brings what one recipient holds into line with what it is due.
+class PathGroup;
+
+// Brings what one recipient holds into line with what it is due. For a member of a group, it has only
+// the prefixes for which that is apart.
 class PathSender {
  public:
   // For commands: a path that the recipient holds or is due.
@@ -31,6 +35,11 @@ class PathSender {
   void begin(bool owes_end_of_rib);
   [[nodiscard]] bool has_begun() const { return has_begun_; }
   void resend(Family family);
+  // Queues so many more pages of what is to be sent again. A member needs its own record of each.
+  void go_on_resending(std::size_t pages);
+  [[nodiscard]] bool is_ready_to_resend() const {
+    return !to_resend_.empty() && changes_.empty() && has_room();
+  }
 
   void follow(const PathNews& news);
   // For a new policy.
@@ -42,9 +51,6 @@ class PathSender {
   [[nodiscard]] bool is_rescuing() const { return rescued_pages_.has_value(); }
 
   [[nodiscard]] bool can_fill() const;
-  [[nodiscard]] bool may_ride_with(const PathSender& leader) const;
-  // Appends one round of messages, and gives the party its share of them.
-  void fill(Party& party);
   // Call when its socket has not taken all of a ride. Rides could else fill its every round, while
   // more urgent news waits.
   void need_own_round() { needs_own_round_ = true; }
@@ -53,7 +59,7 @@ class PathSender {
     return is_rescuing() || !losses_.empty() || !changes_.empty();
   }
   [[nodiscard]] bool is_settled() const {
-    return has_begun_ && !has_urgent_news() && additions_.empty() && !owes_end_of_rib_;
+    return has_begun_ && !has_urgent_news() && additions_.empty() && to_resend_.empty() && !owes_end_of_rib_;
   }
   [[nodiscard]] bool owes_end_of_rib() const { return owes_end_of_rib_; }
   // In prefixes.
@@ -61,25 +67,43 @@ class PathSender {
   // Those that are due come first, from the best down.
   [[nodiscard]] std::vector<Report> report(PrefixId id) const;
 
+  // These two include what a member holds as its group's model does.
+  [[nodiscard]] std::size_t count() const;
+  [[nodiscard]] const HeldPaths& record_of(PrefixId id) const;
+
   HeldPaths& held() { return held_; }
   [[nodiscard]] const HeldPaths& held() const { return held_; }
   DuePaths& due() { return due_; }
+  [[nodiscard]] PathGroup* group() const { return group_; }
+  [[nodiscard]] const PrefixSet& apart() const { return apart_; }
+  [[nodiscard]] const Recipient& recipient() const { return bank_[position_of(slot_)]; }
 
  private:
+  friend class Party;
+  friend class PathGroup;
+
   enum class Pace : std::uint8_t {
     go,
     wait,                // and a dead path stays, if the recipient has no stand-in
     wait_past_deadline,  // and no dead path stays
     hunted,              // no path stays that is not due
   };
-  using Queue = PrefixRota PathSender::*;
-  // What became of some prefixes of a page.
-  struct Outcome {
-    PrefixGroup served;
-    PrefixMask waiting = 0;  // their rows will be woken
-    PrefixMask put_off = 0;  // they lack a path, which counts as an addition
-    PrefixMask pruned = 0;   // of those served; any other news of them is still owed
-  };
+  using Queue = Riders::Queue;
+  using Outcome = Riders::Outcome;
+
+  // Of the page's prefixes, those that it serves itself.
+  [[nodiscard]] PrefixMask own_in(PageId page) const;
+  [[nodiscard]] PrefixMask owed_in(PageId page) const;
+  void take_over(const PathSender& model, PrefixGroup ids);
+  [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool has_work() const;
+  [[nodiscard]] bool has_lone_news() const { return !lone_.empty(); }
+  [[nodiscard]] bool is_end_of_rib_due() const;
+  // The parts of a round, in this order. The second includes the first.
+  void send_lone_news(const effort::Meter& meter, Riders& riders);
+  void send_urgent_news(const effort::Meter& meter, Riders& riders);
+  void send_additions(const effort::Meter& meter, Riders& riders);
+  void send_end_of_rib();
 
   void outdate(PrefixGroup ids, Staleness staleness = {});
   void wake(PrefixGroup ids, Staleness staleness);
@@ -89,8 +113,9 @@ class PathSender {
   [[nodiscard]] bool takes_one_path() const;
   [[nodiscard]] bool may_add_from(Queue queue) const;
   [[nodiscard]] bool waits_among_additions(Cell old, Cell due, Queue queue) const;
-  void serve(Queue queue, const effort::Meter& meter, Party& party);
-  SlotMask choose_riders(PrefixGroup& ids, Queue queue, const Party& party) const;
+  void serve(Queue queue, const effort::Meter& meter, Riders& riders);
+  bool serve(PrefixGroup ids, Queue queue, const effort::Meter& meter, unsigned quarters,
+             Riders& riders);
   void send_some(PrefixGroup ids, Queue queue, Outcome& outcome);
   bool prune(PrefixGroup ids, RowId row, Waits::Verdict verdict, Outcome& outcome);
   [[nodiscard]] bool has_only_losses(PrefixGroup ids) const;
@@ -105,7 +130,7 @@ class PathSender {
   // Returns whether a dead path stays.
   bool await_successor(PrefixGroup ids, RowId row, std::size_t cell, Pace pace, bool is_needed);
   void withdraw(PrefixGroup ids, std::size_t cell);
-  [[nodiscard]] const Recipient& recipient() const { return bank_[position_of(slot_)]; }
+  [[nodiscard]] const HeldPaths* models_record() const;
 
   const Table& table_;
   Waits& waits_;
@@ -114,11 +139,17 @@ class PathSender {
   HeldPaths held_;
   mutable DuePaths due_;  // it keeps only scratch
   PathWriter writer_;
+  PathGroup* group_ = nullptr;
+  PrefixSet apart_;
+  Instant missing_since_ = never;  // its group's rounds
 
   PrefixRota losses_;
   PrefixRota changes_;
   PrefixRota additions_;  // prefixes for which it holds nothing, or too few paths
   SwapGate gate_{losses_, changes_, additions_};
+  PrefixQueue lone_;       // only a hint, that these go first in whichever queue they are
+  PrefixQueue to_resend_;
+  PerFamily<std::optional<NextHop>> next_hop_;  // that it was last sent
   std::optional<PageId> rescued_pages_;
   PrefixSet waiting_;
   PrefixSet waiting_losses_;  // of those

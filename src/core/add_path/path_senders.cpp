@@ -3,13 +3,15 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/add_path/path_sender.hpp"
+#include "core/add_path/party.hpp"
+#include "core/add_path/path_group.hpp"
 
 namespace kestrel {
 namespace {
 
 // Past this, the other recipients come first in the next round.
 constexpr effort::Steps steps_for_all = 400'000;
+constexpr std::size_t pages_resent_in_a_round = 16;
 constexpr std::size_t news_in_a_batch = 256;
 // One page's changes come close together.
 constexpr std::size_t news_searched = 8;
@@ -30,12 +32,30 @@ PathSender& PathSenders::adopt(Slot slot) {
   Outbox& outbox = *exporter_.outboxes()[bank_of(slot)];
   PathSender& sender = *(senders_[slot] = std::make_unique<PathSender>(
                              table_, exporter_.waits(), ghosts_, outbox.recipients(), slot, seed_));
+  loners_.push_back(&sender);
   if (!outbox.is_newcomer(position_of(slot))) {
     copy_holdings(slot, sender);
     sender.begin(outbox.owes_end_of_rib(position_of(slot)));
   }
   exporter_.set_aside(slot);
   return sender;
+}
+
+PathGroup& PathSenders::found_group(const PathSender& founder) {
+  return *groups_.emplace_back(
+      std::make_unique<PathGroup>(table_, exporter_.waits(), ghosts_, founder));
+}
+
+void PathSenders::begin(PathSender& sender, bool owes_end_of_rib) {
+  if (sender.group() != nullptr || sender.recipient().profile.takes_backup) {
+    sender.begin(owes_end_of_rib);
+  } else {
+    const std::uint64_t blanket_rules = blanket_rules_of(sender.recipient().profile);
+    const auto found = std::ranges::find_if(
+        groups_, [&](const auto& group) { return group->suits(sender, blanket_rules); });
+    (found != groups_.end() ? **found : found_group(sender)).add(sender, owes_end_of_rib);
+  }
+  if (sender.group() != nullptr) std::erase(loners_, &sender);
 }
 
 void PathSenders::copy_holdings(Slot slot, PathSender& sender) const {
@@ -57,6 +77,10 @@ PathSender* PathSenders::find(Slot slot) const {
 }
 
 void PathSenders::remove(Slot slot) {
+  PathSender& sender = *senders_.at(slot);
+  if (sender.group() != nullptr) sender.group()->remove(sender);
+  std::erase_if(groups_, [](const auto& group) { return group->size() == 0; });
+  std::erase(loners_, &sender);
   senders_.erase(slot);
   if (!senders_.empty()) return;
   news_.clear();
@@ -67,16 +91,27 @@ void PathSenders::remove(Slot slot) {
 
 void PathSenders::resend(Slot slot, PerFamily<bool> families) {
   PathSender& sender = *senders_.at(slot);
-  if (!sender.has_begun()) sender.begin(true);
+  if (!sender.has_begun()) {
+    begin(sender, true);
+    return;
+  }
   for (const Family family : all_families) {
     if (families[family]) sender.resend(family);
   }
 }
 
-void PathSenders::review(Slot slot) { senders_.at(slot)->review(); }
+void PathSenders::review(Slot slot) {
+  PathSender& sender = *senders_.at(slot);
+  sender.review();
+  if (sender.group() != nullptr) sender.group()->review();
+}
 
 void PathSenders::review_all() {
-  for (const auto& [slot, sender] : senders_) sender->review();
+  for (const auto& [slot, sender] : senders_) review(slot);
+}
+
+void PathSenders::hurry(RowId row) {
+  if (!table_.rows.is_vacant(row)) note(row, {PathNews::Kind::lone, {}, {}});
 }
 
 void PathSenders::wake(RowId row) {
@@ -109,9 +144,12 @@ void PathSenders::note(const PathNews& news) {
 }
 
 void PathSenders::pass_on_news() {
-  effort::spend(senders_.size() * news_.size());
-  for (const auto& [slot, sender] : senders_) {
+  effort::spend(loners_.size() * news_.size());
+  for (PathSender* sender : loners_) {
     for (const PathNews& news : news_) sender->follow(news);
+  }
+  for (const auto& group : groups_) {
+    for (const PathNews& news : news_) group->follow(news);
   }
   news_.clear();
 }
@@ -127,6 +165,10 @@ Instant PathSenders::begin_turn(bool is_walking) {
   const auto is_swept = [this](Slot source) { return table_.sources[source].is_steady(); };
   if (std::erase_if(failed_, is_swept) != 0 && failed_.empty()) {
     for (const auto& [slot, sender] : senders_) sender->end_rescue();
+  }
+  for (const auto& group : groups_) {
+    group->take_stock();
+    group->model().begin_turn(is_walking);
   }
   for (const auto& [slot, sender] : senders_) sender->begin_turn(is_walking);
   return ghosts_.next_forgetting();
@@ -157,31 +199,46 @@ void PathSenders::offer_changed(const OfferChange& change) {
   for (const auto& [slot, sender] : senders_) sender->begin_rescue();
 }
 
-void PathSenders::fill(const std::function<void(Slot)>& flush) {
+// Members come before their groups, so that one with a backlog puts all news in its own order.
+Instant PathSenders::fill(const Sockets& sockets) {
   pass_on_news();
+  for (const auto& group : groups_) {
+    group->take_stock();
+    group->note_room();
+  }
   const effort::Meter meter;
   for (const auto& [slot, sender] : senders_) {
+    if (sender->is_ready_to_resend()) sender->go_on_resending(pages_resent_in_a_round);
     while (sender->is_rescuing() && sender->can_fill() && meter.steps() < steps_for_all)
-      fill(slot, *sender, flush);
+      fill(slot, *sender, sockets.flush);
   }
-  for (std::size_t count = 0; count < senders_.size() && meter.steps() < steps_for_all; ++count) {
+  const effort::Meter own_rounds;
+  for (std::size_t count = 0; count < senders_.size() && own_rounds.steps() < steps_for_all;
+       ++count) {
     const auto& [slot, sender] = *senders_.nth(next_to_fill_++ % senders_.size());
-    if (sender->can_fill()) fill(slot, *sender, flush);
+    if (sender->can_fill()) fill(slot, *sender, sockets.flush);
   }
-  const auto is_behind = [](const auto& one) {
-    return one.second->has_urgent_news() && one.second->can_fill();
-  };
-  if (std::ranges::any_of(senders_, is_behind)) ghosts_.note_backlog(exporter_.waits().now());
+  Instant due = never;
+  const effort::Meter shared_rounds;
+  std::size_t count = 0;
+  for (; count < groups_.size() && shared_rounds.steps() < steps_for_all; ++count)
+    due = std::min(due, groups_[next_group_++ % groups_.size()]->fill(sockets));
+  if (count < groups_.size()) due = exporter_.waits().now();
+
+  const auto is_behind = [](const auto& one) { return one->has_urgent_news() && one->can_fill(); };
+  if (std::ranges::any_of(senders_ | std::views::values, is_behind) ||
+      std::ranges::any_of(groups_, is_behind))
+    ghosts_.note_backlog(exporter_.waits().now());
+  return due;
 }
 
 void PathSenders::fill(Slot slot, PathSender& leader, const std::function<void(Slot)>& flush) {
   const Recipients& bank = exporter_.recipients(bank_of(slot));
-  Party party{bank, position_of(slot)};
+  Party party{leader};
   for (auto other = senders_.lower_bound(slot_at(bank.bank(), 0));
-       other != senders_.end() && bank_of(other->first) == bank.bank(); ++other) {
-    if (other->second->may_ride_with(leader)) party.add(position_of(other->first), *other->second);
-  }
-  leader.fill(party);
+       other != senders_.end() && bank_of(other->first) == bank.bank(); ++other)
+    party.admit_if_alike(*other->second);
+  party.fill();
   for (const unsigned position : SetBits{party.members() | mask_of(slot)}) {
     if (!bank[position].out->empty()) flush(slot_at(bank.bank(), position));
   }
@@ -191,30 +248,37 @@ void PathSenders::fill(Slot slot, PathSender& leader, const std::function<void(S
 }
 
 bool PathSenders::can_fill() const {
-  return !news_.empty() ||
-         std::ranges::any_of(senders_, [](const auto& one) { return one.second->can_fill(); });
+  return !news_.empty() || std::ranges::any_of(groups_, &PathGroup::can_fill) ||
+         std::ranges::any_of(senders_, [](const auto& one) {
+           return one.second->can_fill() || one.second->is_ready_to_resend();
+         });
 }
 
 bool PathSenders::has_urgent_news() const {
-  return !news_.empty() || std::ranges::any_of(senders_, [](const auto& one) {
-    return one.second->has_urgent_news();
-  });
+  return !news_.empty() || std::ranges::any_of(groups_, &PathGroup::has_urgent_news) ||
+         std::ranges::any_of(senders_ | std::views::values, &PathSender::has_urgent_news);
 }
 
 bool PathSenders::is_settled() const {
   return news_.empty() && !ghosts_.is_any_withheld() &&
-         std::ranges::all_of(senders_, [](const auto& one) { return one.second->is_settled(); });
+         std::ranges::all_of(groups_, &PathGroup::is_settled) &&
+         std::ranges::all_of(senders_ | std::views::values, &PathSender::is_settled);
 }
 
-std::size_t PathSenders::advertised(Slot slot) const { return senders_.at(slot)->held().count(); }
+std::size_t PathSenders::advertised(Slot slot) const { return senders_.at(slot)->count(); }
 
+// A prefix that both a member and its model are owed counts twice.
 void PathSenders::count_backlogs(std::span<std::size_t> by_slot) const {
-  for (const auto& [slot, sender] : senders_) by_slot[slot] = sender->backlog();
+  boost::container::flat_map<const PathGroup*, std::size_t> shared;
+  for (const auto& group : groups_) shared[group.get()] = group->model().backlog();
+  for (const auto& [slot, sender] : senders_)
+    by_slot[slot] = sender->backlog() + shared[sender->group()];
 }
 
 PrefixMask PathSenders::ids_in_use(PageId page) const {
   PrefixMask held = 0;
-  for (const auto& [slot, sender] : senders_) held |= sender->held().prefixes_in(page);
+  for (const PathSender* sender : loners_) held |= sender->held().prefixes_in(page);
+  for (const auto& group : groups_) held |= group->ids_in_use(page);
   return held;
 }
 

@@ -10,6 +10,7 @@
 
 namespace kestrel {
 
+class PathGroup;
 class PathSender;
 
 // The recipients that the exporter has set aside. It follows the table only while there are any.
@@ -26,6 +27,9 @@ class PathSenders : private SideOutput, private TableObserver {
   PathSender& adopt(Slot slot);
   // Null for any other.
   [[nodiscard]] PathSender* find(Slot slot) const;
+  // For one that has not begun. It joins a group that suits it, unless it takes backups.
+  void begin(PathSender& sender, bool owes_end_of_rib);
+  PathGroup& found_group(const PathSender& founder);
 
  private:
   void remove(Slot slot) override;
@@ -33,9 +37,10 @@ class PathSenders : private SideOutput, private TableObserver {
   void review(Slot slot) override;
   void review_all() override;
   void wake(RowId row) override;
+  void hurry(RowId row) override;
   void follow_refusal(RowId row) override;
   Instant begin_turn(bool is_walking) override;
-  void fill(const std::function<void(Slot)>& flush) override;
+  Instant fill(const Sockets& sockets) override;
   [[nodiscard]] bool can_fill() const override;
   [[nodiscard]] bool has_urgent_news() const override;
   [[nodiscard]] bool is_settled() const override;
@@ -59,9 +64,12 @@ class PathSenders : private SideOutput, private TableObserver {
   std::uint64_t seed_;
   Ghosts ghosts_{table_};
   boost::container::flat_map<Slot, std::unique_ptr<PathSender>> senders_;
+  std::vector<std::unique_ptr<PathGroup>> groups_;
+  std::vector<PathSender*> loners_;  // those in no group
   std::vector<PathNews> news_;  // joined by page, since every sender must hear of each
   std::vector<Slot> failed_;    // sources whose sweep is under way
   std::size_t next_to_fill_ = 0;
+  std::size_t next_group_ = 0;
 };
 
 }  // namespace kestrel

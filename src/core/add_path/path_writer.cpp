@@ -14,6 +14,7 @@ void PathWriter::announce(PrefixId id, std::size_t cell, const DuePath& path) {
     write(*found);
     found->digest = digest;
     found->family = family_of(path.offer);
+    found->has_our_next_hop = path.route.has_our_next_hop();
     found->route.copy(path.route.message());
   }
   append(id, cell, found->nlri);
@@ -34,10 +35,17 @@ void PathWriter::write(Announcement& announcement) const {
   const Recipient& to = recipient();
   const Bytes nlri = announcement.nlri.bytes();
   const std::size_t limit = to.profile.message_limit;
+  const std::size_t start = to.out->size();
   to.counters->updates += to.profile.path_ids[announcement.family]
                               ? announce_paths(announcement.route, nlri, limit, *to.out)
                               : announcement.route.write(nlri, limit, *to.out);
   announcement.nlri.clear();
+  if (shared_ == nullptr || !announcement.has_our_next_hop) return;
+  for (std::size_t at = start; at < to.out->size();
+       at += load_big_u16(to.out->data() + at + marker_size)) {
+    shared_->next_hops[announcement.family].push_back(
+        static_cast<std::uint32_t>(at + announcement.route.next_hop_offset()));
+  }
 }
 
 void PathWriter::finish() {
@@ -52,7 +60,7 @@ void PathWriter::finish() {
 }
 
 std::size_t PathWriter::size() const {
-  std::size_t size = recipient().out->size() + withdrawn_.ipv4.size() + withdrawn_.ipv6.size();
+  std::size_t size = handed_over_ + recipient().out->size() + withdrawn_.ipv4.size() + withdrawn_.ipv6.size();
   for (const Announcement& announcement : open_) size += announcement.nlri.size();
   return size;
 }

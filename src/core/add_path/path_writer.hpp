@@ -3,6 +3,7 @@
 #include <array>
 
 #include "core/add_path/due_paths.hpp"
+#include "core/output/shared_round.hpp"
 
 namespace kestrel {
 
@@ -17,13 +18,19 @@ class PathWriter {
   void withdraw(PrefixId id, std::size_t cell);
   void finish();
 
-  // About what the recipient's buffer would hold after that.
+  // For a group's model, whose buffer is that of these messages and is emptied during a round.
+  void note_next_hops_in(SharedMessages& messages) { shared_ = &messages; }
+  void note_handed_over(std::size_t bytes) { handed_over_ += bytes; }
+  void end_round() { handed_over_ = 0; }
+
+  // About what the round would have after finish().
   [[nodiscard]] std::size_t size() const;
 
  private:
   struct Announcement {
     std::uint64_t digest = 0;
     Family family = Family::ipv4;
+    bool has_our_next_hop = false;
     UpdateTemplate route;
     Buffer nlri;
   };
@@ -38,6 +45,8 @@ class PathWriter {
   std::array<Announcement, 8> open_;
   std::size_t opened_ = 0;
   PerFamily<Buffer> withdrawn_;
+  SharedMessages* shared_ = nullptr;
+  std::size_t handed_over_ = 0;
 };
 
 }  // namespace kestrel

@@ -1,35 +1,49 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <vector>
 
 #include "core/table/ids.hpp"
 #include "core/table/row_set.hpp"
 
 namespace kestrel {
 
-// A bit for each prefix.
+// Each of many recipients may have had a backlog once.
+void shrink_if_sparse(auto& map) {
+  if (map.bucket_count() > 128 && map.size() < map.bucket_count() / 16) map.rehash(0);
+}
+
+// A bit for each prefix of the pages that have any.
 class PrefixSet {
  public:
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] PrefixMask in_page(PageId page) const {
-    return page < pages_.size() ? pages_[page] : 0;
+    if (empty()) return 0;
+    const auto found = pages_.find(page);
+    return found == pages_.end() ? 0 : found->second;
   }
   void add(PrefixGroup ids) {
-    if (ids.page >= pages_.size()) pages_.resize(ids.page + 1);
-    size_ += count_bits(ids.prefixes & ~pages_[ids.page]);
-    pages_[ids.page] |= ids.prefixes;
+    if (ids.prefixes == 0) return;
+    PrefixMask& prefixes = pages_[ids.page];
+    size_ += count_bits(ids.prefixes & ~prefixes);
+    prefixes |= ids.prefixes;
   }
   void remove(PrefixGroup ids) {
-    ids.prefixes &= in_page(ids.page);
-    if (ids.prefixes == 0) return;
-    size_ -= count_bits(ids.prefixes);
-    pages_[ids.page] &= ~ids.prefixes;
+    const auto found = empty() ? pages_.end() : pages_.find(ids.page);
+    if (found == pages_.end()) return;
+    size_ -= count_bits(ids.prefixes & found->second);
+    found->second &= ~ids.prefixes;
+    if (found->second != 0) return;
+    pages_.erase(found);
+    shrink_if_sparse(pages_);
   }
+  // Pairs of a page and its prefixes, in no order.
+  [[nodiscard]] auto begin() const { return pages_.begin(); }
+  [[nodiscard]] auto end() const { return pages_.end(); }
 
  private:
-  std::vector<PrefixMask> pages_;
+  boost::unordered_flat_map<PageId, PrefixMask> pages_;
   std::size_t size_ = 0;
 };
 
@@ -39,6 +53,7 @@ class PrefixQueue {
   [[nodiscard]] bool empty() const { return order_.empty(); }
   [[nodiscard]] std::size_t size() const { return set_.size(); }
   [[nodiscard]] PrefixMask in_page(PageId page) const { return set_.in_page(page); }
+  [[nodiscard]] const PrefixSet& set() const { return set_; }
   void add(PrefixGroup ids) {
     if (ids.prefixes == 0) return;
     if (!listed_.has(ids.page)) order_.push_back(ids.page);

@@ -67,6 +67,19 @@ void PrefixRota::add(PrefixGroup ids, Staleness staleness) {
   busy_ |= bit(at);
 }
 
+void PrefixRota::copy(const PrefixRota& other, PrefixGroup ids) {
+  for (const unsigned at : SetBits{other.busy_}) {
+    const Lane& lane = other.lanes_[at];
+    add({ids.page, ids.prefixes & lane.queue.in_page(ids.page)}, lane.staleness);
+  }
+}
+
+void PrefixRota::add_to(PrefixSet& all) const {
+  for (const unsigned at : SetBits{busy_}) {
+    for (const auto& [page, prefixes] : lanes_[at].queue.set()) all.add({page, prefixes});
+  }
+}
+
 void PrefixRota::remove(PrefixGroup ids) {
   for (const unsigned at : SetBits{busy_}) {
     lanes_[at].queue.remove(ids);

@@ -13,6 +13,9 @@ class PrefixRota {
   [[nodiscard]] bool empty() const { return busy_ == 0; }
   [[nodiscard]] PrefixMask in_page(PageId page) const;
   void add(PrefixGroup ids, Staleness staleness = {});
+  // Those of the prefixes that the other has, each in the same lane.
+  void copy(const PrefixRota& other, PrefixGroup ids);
+  void add_to(PrefixSet& all) const;
   void remove(PrefixGroup ids);
   void end_batches();
   // Those whose turn it is. They stay until they are removed.
