@@ -307,7 +307,7 @@ Instant PathGroup::fill(const Sockets& sockets) {
 void PathGroup::send_round(bool is_whole, const Sockets& sockets) {
   const effort::Meter meter;
   const bool may_add = model_.gate_.is_open();
-  is_whole ? model_.send_urgent_news(meter, *this) : model_.send_lone_news(meter, *this);
+  is_whole ? model_.send_urgent_news(meter, *this) : model_.send_lone_news(*this);
   if (is_whole && may_add) model_.send_additions(meter, *this);
   model_.writer_.end_round();
   for (const Wing* wing : wings_) {

@@ -124,7 +124,6 @@ void PathSender::take_over(const PathSender& model, PrefixGroup ids) {
   losses_.copy(model.losses_, ids);
   changes_.copy(model.changes_, ids);
   additions_.copy(model.additions_, ids);
-  lone_.add(among(model.lone_));
   waiting_.add(among(model.waiting_));
   waiting_losses_.add(among(model.waiting_losses_));
   if (owes_end_of_rib_) before_end_of_rib_.add(among(model.before_end_of_rib_));
@@ -151,7 +150,7 @@ void PathSender::follow(const PathNews& news) {
     return;
   }
   if (news.kind == lone) {
-    if (has_begun_) lone_.add(ids);
+    for (PrefixRota* queue : {&losses_, &changes_, &additions_}) queue->hurry(ids);
     return;
   }
   if (table_.neighbor_of(news.staleness.source) == slot_ && takes_one_path()) {
@@ -249,26 +248,20 @@ bool PathSender::is_end_of_rib_due() const {
 
 bool PathSender::can_fill() const { return (has_work() || is_end_of_rib_due()) && has_room(); }
 
-// They take at most half of the round.
-void PathSender::send_lone_news(const effort::Meter& meter, Riders& riders) {
-  while (!lone_.empty() && !is_full(meter, 2)) {
-    const auto [page, prefixes] = lone_.front();
-    for (const Queue queue :
-         {&PathSender::losses_, &PathSender::changes_, &PathSender::additions_}) {
-      const PrefixGroup ids{page, prefixes & (this->*queue).in_page(page)};
-      if (ids.prefixes == 0 || (queue == &PathSender::additions_ && !gate_.is_at_rest())) continue;
-      serve(ids, queue, meter, 4, riders);
-      writer_.finish();
-    }
-    lone_.remove({page, prefixes});
-  }
-  riders.alight();
+bool PathSender::has_lone_news() const {
+  return !losses_.lone().empty() || !changes_.lone().empty() ||
+         (!additions_.lone().empty() && gate_.is_open());
+}
+
+void PathSender::send_lone_news(Riders& riders) {
+  serve_lone(&PathSender::losses_, riders);
+  serve_lone(&PathSender::changes_, riders);
+  if (gate_.is_open()) serve_lone(&PathSender::additions_, riders);
 }
 
 void PathSender::send_urgent_news(const effort::Meter& meter, Riders& riders) {
   needs_own_round_ = false;
   if (rescued_pages_) rescue(*rescued_pages_, meter);
-  send_lone_news(meter, riders);
   serve(&PathSender::losses_, meter, riders);
   if (losses_.empty()) behind_since_ = never;
   serve(&PathSender::changes_, meter, riders);
@@ -294,17 +287,32 @@ bool PathSender::may_add_from(Queue queue) const {
 // Each queue takes a step even in a full round, so that churn in one cannot stop the next. Replaced
 // routes have a deadline too, so losses leave them a quarter of the round.
 void PathSender::serve(Queue queue, const effort::Meter& meter, Riders& riders) {
+  serve_lone(queue, riders);
   const unsigned quarters = queue == &PathSender::losses_ && !changes_.empty() ? 3 : 4;
+  const auto is_over = [&] { return is_full(meter, quarters); };
   for (bool has_room = true; has_room && !(this->*queue).empty();)
-    has_room = serve((this->*queue).next(), queue, meter, quarters, riders);
+    has_room = serve((this->*queue).next(), queue, riders, is_over);
   riders.alight();
   writer_.finish();
 }
 
-// Returns whether the round has room for more.
-bool PathSender::serve(PrefixGroup ids, Queue queue, const effort::Meter& meter, unsigned quarters,
-                       Riders& riders) {
-  if (ids.prefixes != 0) riders.expect(ids);
+// They get an eighth of a round, even if it is full.
+void PathSender::serve_lone(Queue queue, Riders& riders) {
+  const PrefixQueue& lone = (this->*queue).lone();
+  const effort::Meter meter;
+  const auto is_over = [&, start = writer_.size()] {
+    return writer_.size() >= start + round_size(table_) / 8 ||
+           meter.steps() >= steps_in_a_round / 8;
+  };
+  for (bool has_room = true; has_room && !lone.empty();)
+    has_room = serve(lone.front(), queue, riders, is_over);
+  riders.alight();
+  writer_.finish();
+}
+
+// Returns whether there is room for more.
+bool PathSender::serve(PrefixGroup ids, Queue queue, Riders& riders, const auto& is_over) {
+  riders.expect(ids);
   bool has_room = true;
   while (has_room && ids.prefixes != 0) {
     PrefixGroup part = ids;
@@ -313,7 +321,7 @@ bool PathSender::serve(PrefixGroup ids, Queue queue, const effort::Meter& meter,
     while (has_room && part.prefixes != 0) {
       send_some(part, queue, outcome);
       part.prefixes &= ~outcome.served.prefixes;
-      has_room = !is_full(meter, quarters);
+      has_room = !is_over();
     }
     riders.conclude(outcome, queue);
     ids.prefixes &= ~outcome.served.prefixes;

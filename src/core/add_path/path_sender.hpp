@@ -97,13 +97,13 @@ class PathSender {
   void take_over(const PathSender& model, PrefixGroup ids);
   [[nodiscard]] bool has_room() const;
   [[nodiscard]] bool has_work() const;
-  [[nodiscard]] bool has_lone_news() const { return !lone_.empty(); }
+  [[nodiscard]] bool has_lone_news() const;
   [[nodiscard]] bool is_end_of_rib_due() const;
-  // The parts of a round, in this order. The second includes the first.
-  void send_lone_news(const effort::Meter& meter, Riders& riders);
+  // A round has these three parts, or only its lone news.
   void send_urgent_news(const effort::Meter& meter, Riders& riders);
   void send_additions(const effort::Meter& meter, Riders& riders);
   void send_end_of_rib();
+  void send_lone_news(Riders& riders);
 
   void outdate(PrefixGroup ids, Staleness staleness = {});
   void wake(PrefixGroup ids, Staleness staleness);
@@ -114,8 +114,8 @@ class PathSender {
   [[nodiscard]] bool may_add_from(Queue queue) const;
   [[nodiscard]] bool waits_among_additions(Cell old, Cell due, Queue queue) const;
   void serve(Queue queue, const effort::Meter& meter, Riders& riders);
-  bool serve(PrefixGroup ids, Queue queue, const effort::Meter& meter, unsigned quarters,
-             Riders& riders);
+  void serve_lone(Queue queue, Riders& riders);
+  bool serve(PrefixGroup ids, Queue queue, Riders& riders, const auto& is_over);
   void send_some(PrefixGroup ids, Queue queue, Outcome& outcome);
   bool prune(PrefixGroup ids, RowId row, Waits::Verdict verdict, Outcome& outcome);
   [[nodiscard]] bool has_only_losses(PrefixGroup ids) const;
@@ -147,7 +147,6 @@ class PathSender {
   PrefixRota changes_;
   PrefixRota additions_;  // prefixes for which it holds nothing, or too few paths
   SwapGate gate_{losses_, changes_, additions_};
-  PrefixQueue lone_;       // only a hint, that these go first in whichever queue they are
   PrefixQueue to_resend_;
   PerFamily<std::optional<NextHop>> next_hop_;  // that it was last sent
   std::optional<PageId> rescued_pages_;

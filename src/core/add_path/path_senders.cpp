@@ -135,6 +135,8 @@ void PathSenders::note(RowId row, PathNews news) {
 
 void PathSenders::note(const PathNews& news) {
   for (PathNews& earlier : news_ | std::views::reverse | std::views::take(news_searched)) {
+    // A hint concerns only the news before it.
+    if (news.kind == PathNews::Kind::lone && earlier.kind != news.kind) break;
     if (!earlier.may_join(news)) continue;
     earlier.ids.prefixes |= news.ids.prefixes;
     return;

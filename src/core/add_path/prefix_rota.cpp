@@ -72,6 +72,7 @@ void PrefixRota::copy(const PrefixRota& other, PrefixGroup ids) {
     const Lane& lane = other.lanes_[at];
     add({ids.page, ids.prefixes & lane.queue.in_page(ids.page)}, lane.staleness);
   }
+  lone_.add({ids.page, ids.prefixes & other.lone_.in_page(ids.page)});
 }
 
 void PrefixRota::add_to(PrefixSet& all) const {
@@ -81,6 +82,7 @@ void PrefixRota::add_to(PrefixSet& all) const {
 }
 
 void PrefixRota::remove(PrefixGroup ids) {
+  lone_.remove(ids);
   for (const unsigned at : SetBits{busy_}) {
     lanes_[at].queue.remove(ids);
     if (lanes_[at].queue.empty()) busy_ &= ~bit(at);

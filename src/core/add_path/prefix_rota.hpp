@@ -17,6 +17,9 @@ class PrefixRota {
   void copy(const PrefixRota& other, PrefixGroup ids);
   void add_to(PrefixSet& all) const;
   void remove(PrefixGroup ids);
+  // Those of them that it has are *lone* changes, and may be served before their turn.
+  void hurry(PrefixGroup ids) { lone_.add({ids.page, ids.prefixes & in_page(ids.page)}); }
+  [[nodiscard]] const PrefixQueue& lone() const { return lone_; }
   void end_batches();
   // Those whose turn it is. They stay until they are removed.
   PrefixGroup next();
@@ -50,6 +53,7 @@ class PrefixRota {
   };
 
   std::vector<Lane> lanes_;
+  PrefixQueue lone_;
   std::uint64_t busy_ = 0;  // the lanes that are not empty
   unsigned next_lane_ = 0;
 };
