@@ -29,6 +29,7 @@ class ScriptedRouter : private Host {
     return router.config().neighbors[neighbor].session;
   }
   Line& line(ConnectionId id) { return lines_[std::to_underlying(id)]; }
+  Host& host() { return *this; }
   [[nodiscard]] std::size_t line_count() const { return lines_.size(); }
 
   // The router gets no turn.
@@ -148,7 +149,9 @@ class ScriptedRouter : private Host {
  private:
   Link link_of(ConnectionId id) {
     const Address local = Address::ipv4(std::to_underlying(router.config().id));
-    return {.local = {local, bgp_port}, .remote = {line(id).remote, bgp_port}, .ipv4 = local};
+    Link link{.local = {local, bgp_port}, .remote = {line(id).remote, bgp_port}, .ipv4 = local};
+    adjust_link(link);
+    return link;
   }
 
   ConnectionId dial(const SessionConfig& neighbor) override {
@@ -178,6 +181,7 @@ class ScriptedRouter : private Host {
   Instant now = Instant{} + std::chrono::hours{1};
   Duration round_trip{};
   std::function<void()> before_each_turn = [] {};
+  std::function<void(Link&)> adjust_link = [](Link& /*link*/) {};
   Router router;
 };
 

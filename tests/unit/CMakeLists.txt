@@ -10,6 +10,6 @@ foreach(part IN LISTS parts)
   target_link_libraries(${part}_tests kestrel_${part} GTest::gmock_main rapidcheck)
   add_test(NAME ${part} COMMAND ${part}_tests)
 endforeach()
-target_link_libraries(router_tests kestrel_policy)
+target_link_libraries(router_tests kestrel_handover kestrel_policy)
 # It takes minutes under the sanitizers, so it starts early.
 set_tests_properties(router PROPERTIES COST 200)

@@ -67,12 +67,14 @@ class PathSender {
   // Those that are due come first, from the best down.
   [[nodiscard]] std::vector<Report> report(PrefixId id) const;
 
-  // These two include what a member holds as its group's model does.
+  // These include what a member holds as its group's model does.
   [[nodiscard]] std::size_t count() const;
   [[nodiscard]] const HeldPaths& record_of(PrefixId id) const;
+  [[nodiscard]] bool holds(PrefixId id) const { return record_of(id).has_any(id); }
 
-  HeldPaths& held() { return held_; }
-  [[nodiscard]] const HeldPaths& held() const { return held_; }
+  // This does not.
+  HeldPaths& own_record() { return held_; }
+  [[nodiscard]] const HeldPaths& own_record() const { return held_; }
   DuePaths& due() { return due_; }
   [[nodiscard]] PathGroup* group() const { return group_; }
   [[nodiscard]] const PrefixSet& apart() const { return apart_; }

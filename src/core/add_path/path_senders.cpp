@@ -65,7 +65,7 @@ void PathSenders::copy_holdings(Slot slot, PathSender& sender) const {
       const Cell path{Cell::unknown_digest, table_.offers.source_of(table_.rows[row].installed)};
       for (const unsigned place : SetBits{ids.prefixes}) {
         const PrefixId id = prefix_id(page, place);
-        if (table_.output->is_advertised(row, id, slot)) sender.held().set(id, 0, path);
+        if (table_.output->is_advertised(row, id, slot)) sender.own_record().set(id, 0, path);
       }
     });
   }
@@ -279,7 +279,7 @@ void PathSenders::count_backlogs(std::span<std::size_t> by_slot) const {
 
 PrefixMask PathSenders::ids_in_use(PageId page) const {
   PrefixMask held = 0;
-  for (const PathSender* sender : loners_) held |= sender->held().prefixes_in(page);
+  for (const PathSender* sender : loners_) held |= sender->own_record().prefixes_in(page);
   for (const auto& group : groups_) held |= group->ids_in_use(page);
   return held;
 }

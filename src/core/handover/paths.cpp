@@ -168,16 +168,16 @@ void save_sender(const Table& table, Saver& state, Slot slot, PathSender& sender
         [&](PrefixId id) -> const HeldPaths& { return sender.record_of(id); });
     return;
   }
-  const HeldPaths& shared = group->model().held();
+  const HeldPaths& shared = group->model().own_record();
   const auto [first, is_first] = first_members.try_emplace(group, slot);
   saved.membership = {first->second, next_hops_as<SavedNextHop>(basis.next_hop),
                       next_hops_as<SavedNextHop>(next_hops)};
   state("recipient of paths", saved);
   if (is_first) save_record(table, state, "shared paths", slot, shared);
-  save_record(table, state, "sent paths", slot, sender.held());
+  save_record(table, state, "sent paths", slot, sender.own_record());
   save_lists(table, state, "unshared prefixes", slot,
              [&](PageId page, Buffer& paths, Buffer& /*digests*/) {
-               const PrefixMask held = shared.prefixes_in(page) | sender.held().prefixes_in(page);
+               const PrefixMask held = shared.prefixes_in(page) | sender.own_record().prefixes_in(page);
                for (const unsigned place : SetBits{sender.apart().in_page(page) & held}) {
                  paths.u32(0);
                  table.prefixes.append_nlri({page, bit(place)}, paths);
@@ -207,7 +207,7 @@ void load_held_paths(Loading& loading) {
     const Cell cell{high << 32 | digests.u32()};
     if (cell.is_empty() || path == 0 || path > most_paths_of_a_prefix)
       throw Error{"a list of paths in the state is faulty"};
-    sender.held().set(id, path - 1, cell);
+    sender.own_record().set(id, path - 1, cell);
   };
   load_lists(loading, "shared paths",
              [&](Slot slot, PrefixId id, PathIdentifier path, Reader& digests) {

@@ -46,7 +46,7 @@ class StrandedPrefixes : public testing::Test {
   bool other_border_holds(std::uint32_t route) {
     Rib& rib = net.stage.router.rib();
     const PrefixId id = rib.table().prefixes.find({Address::ipv4(0x0a000000 + (route << 8)), 24});
-    return rib.path_senders().find(net.stage.router.neighbors().back()->slot())->held().has_any(id);
+    return rib.path_senders().find(net.stage.router.neighbors().back()->slot())->holds(id);
   }
 
   void judge_provider(SourceState state) {

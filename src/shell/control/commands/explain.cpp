@@ -217,7 +217,7 @@ std::string list_exports(const Router& router, const Entry& entry, bool json) {
     const Slot slot = neighbor->slot();
     const PathSender* sender = router.path_sender(slot);
     const bool is_sent = sender != nullptr
-                             ? sender->record_of(entry.id()).has_any(entry.id())
+                             ? sender->holds(entry.id())
                              : neighbor->is_established() && entry.is_advertised_to(slot);
     records.push_back({{"kind", "export"},
                        {"prefix", to_string(prefix_of(router, entry))},

@@ -75,7 +75,8 @@ void list_paths(Listing& listing, const PathSender& sender, bool has_ids, const 
                 std::string& out) {
   RoutePrinter& printer = listing.printer;
   const auto [page, places] = choice.group();
-  for (const unsigned place : SetBits{places & sender.held().prefixes_in(page)}) {
+  for (const unsigned place : SetBits{places}) {
+    if (!sender.holds(prefix_id(page, place))) continue;
     for (const PathSender::Report& path : sender.report(prefix_id(page, place))) {
       const bool is_wanted = path.route ? listing.filter.matches(*path.route, path.attributes)
                                         : listing.filter.tests_only_prefixes();
