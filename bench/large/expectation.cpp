@@ -57,18 +57,20 @@ bool Expectation::refuses(std::uint32_t receiver, const Route& route, Key key) c
   return rules == "community" && std::ranges::count(route.communities, community) != 0;
 }
 
-// Only a route server passes over a route that the receiver may not have.
+// Only a route server, or a reflector with ADD-PATH, passes over a route that the receiver may not
+// have. Customers get one path even with ADD-PATH.
 Digest Expectation::choose(std::uint32_t receiver, std::span<Offer> offers, std::uint32_t base,
                            Key key) const {
   const std::uint64_t tag = rules == "tag" ? mix((64000 + edition) << 16 | receiver) : 0;
+  const bool gets_several = setup_.add_path && setup_.kind != "transit";
   Digest sum = 0;
   unsigned count = 0;
   std::uint64_t best = 0;
   for (Offer& offer : offers) {
-    if (count >= (setup_.add_path ? 16 : 1) || (count >= 2 && offer.rank != best)) break;
+    if (count >= (gets_several ? 16 : 1) || (count >= 2 && offer.rank != best)) break;
     if (!offer.route) offer.route = model_.route(offer.feed, base, offer.set);
     if (offer.feed == receiver || refuses(receiver, *offer.route, key)) {
-      if (setup_.is_server()) continue;
+      if (setup_.is_server() || gets_several) continue;
       break;
     }
     if (count++ == 0) best = offer.rank;

@@ -86,16 +86,16 @@ void PathGroup::enrol(PathSender& sender) {
   wing.is_index_stale = is_index_stale_ = true;
   sender.group_ = this;
   sender.due_.set_basis(model_.due_.basis());
-  if (size_++ == 0) model_.held_.charge(sender.slot_);
+  if (model_.members_++ == 0) model_.held_.charge(sender.slot_);
 }
 
 void PathGroup::add(PathSender& sender, bool owes_end_of_rib) {
   enrol(sender);
   model_.has_begun_ = true;
-  effort::spend(table_.page_count());
+  effort::spend(8 * table_.page_count());
   for (PageId page = 0; page < table_.page_count(); ++page) {
     const PrefixGroup all{page, table_.prefixes.used(page)};
-    if (size_ == 1) model_.held_.copy(sender.held_, all);
+    if (size() == 1) model_.held_.copy(sender.held_, all);
     const PrefixGroup alike{page, sender.held_.agreement_with(model_.held_, all)};
     sender.held_.forget(alike);
     set_apart(sender, {page, all.prefixes & ~alike.prefixes});
@@ -121,7 +121,7 @@ void PathGroup::remove(PathSender& member) {
   Wing& wing = wing_of(member);
   wing.members &= ~mask_of(member.slot_);
   wing.is_index_stale = is_index_stale_ = true;
-  --size_;
+  --model_.members_;
   if (model_.held_.payer() == member.slot_)
     for_each_member([this](const PathSender& other) { model_.held_.charge(other.slot_); });
 }
@@ -190,7 +190,7 @@ void PathGroup::take_stock() {
 
 // It is like most members. If their rules differ, it has none but those that all routes meet.
 void PathGroup::choose_model() {
-  effort::spend(8 * size_);
+  effort::spend(8 * size());
   const auto vote = [this](const auto& are_alike) {  // Boyer and Moore's
     const ExportProfile* leader = nullptr;
     std::size_t lead = 0;
@@ -208,7 +208,7 @@ void PathGroup::choose_model() {
   for_each_member([&](const PathSender& member) {
     twins += are_twins(*commonest, member.recipient().profile) ? 1 : 0;
   });
-  const bool has_majority = 2 * twins > size_;
+  const bool has_majority = 2 * twins > size();
   ExportProfile profile = has_majority ? *commonest : *vote(speak_alike);
   blanket_rules_ = blanket_rules_of(profile);
   if (!has_majority && blanket_rules_ == 0) profile = profile.without_rules();
@@ -279,7 +279,7 @@ Instant PathGroup::fill(const Sockets& sockets) {
     for (const unsigned position : SetBits{wing->members})
       wing->ready |= has_room(*wing->senders[position]) ? bit(position) : 0;
   }
-  effort::spend(size_);
+  effort::spend(size());
   // News with a deadline must reach the queues even of members whose own rounds fill their sockets.
   if (std::ranges::none_of(wings_, &Wing::ready) && !model_.has_urgent_news() &&
       !model_.has_lone_news())
@@ -373,7 +373,7 @@ void PathGroup::conclude(const Outcome& outcome, Queue queue) {
 void PathGroup::alight() {
   model_.writer_.finish();
   if (messages_.bytes.empty()) return;
-  effort::spend(size_ / 8);
+  effort::spend(size() / 8);
   for (Wing* wing : wings_) {
     if (wing->riders == 0) continue;
     wing->round.add(messages_, wing->riders);

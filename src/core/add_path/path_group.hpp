@@ -24,7 +24,7 @@ class PathGroup final : private Riders {
   // It is apart wherever it holds other paths than the model, and is owed a look at those.
   void add(PathSender& sender, bool owes_end_of_rib);
   void remove(PathSender& member);
-  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::size_t size() const { return model_.members_; }
   PathSender& model() { return model_; }
   [[nodiscard]] const PathSender& model() const { return model_; }
 
@@ -97,7 +97,6 @@ class PathGroup final : private Riders {
 
   std::vector<std::unique_ptr<Wing>> by_bank_;
   std::vector<Wing*> wings_;  // those that are not null
-  std::size_t size_ = 0;
   boost::unordered_flat_map<PageId, std::vector<PathSender*>> apart_;
   std::vector<PathSender*> behind_;  // they have long missed every round
   bool needs_review_ = false;

@@ -12,6 +12,8 @@ namespace kestrel {
 namespace {
 
 constexpr effort::Steps steps_in_a_round = 100'000;
+// A round costs each of them a write, however few bytes it has.
+constexpr effort::Steps steps_for_a_member = 100;
 // Promise 2 leaves 5 s after the hold time, and the withdrawals may need most of them.
 constexpr Duration time_for_replacements = Seconds{1};
 // Prefixes without a route take few bytes, so they also have a lane of their own.
@@ -228,9 +230,13 @@ void PathSender::rescue(PageId& page, const effort::Meter& meter) {
   if (page >= table_.page_count()) end_rescue();
 }
 
+effort::Steps PathSender::most_steps() const {
+  return steps_in_a_round + members_ * steps_for_a_member;
+}
+
 bool PathSender::is_full(const effort::Meter& round, unsigned quarters) const {
   return writer_.size() >= round_size(table_) / 4 * quarters ||
-         round.steps() >= steps_in_a_round / 4 * quarters;
+         round.steps() >= most_steps() / 4 * quarters;
 }
 
 bool PathSender::has_room() const {
@@ -302,7 +308,7 @@ void PathSender::serve_lone(Queue queue, Riders& riders) {
   const effort::Meter meter;
   const auto is_over = [&, start = writer_.size()] {
     return writer_.size() >= start + round_size(table_) / 8 ||
-           meter.steps() >= steps_in_a_round / 8;
+           meter.steps() >= most_steps() / 8;
   };
   for (bool has_room = true; has_room && !lone.empty();)
     has_room = serve(lone.front(), queue, riders, is_over);

@@ -111,6 +111,7 @@ class PathSender {
   void wake(PrefixGroup ids, Staleness staleness);
   void outdate_all();
   void rescue(PageId& page, const effort::Meter& meter);
+  [[nodiscard]] effort::Steps most_steps() const;
   [[nodiscard]] bool is_full(const effort::Meter& round, unsigned quarters = 4) const;
   [[nodiscard]] bool takes_one_path() const;
   [[nodiscard]] bool may_add_from(Queue queue) const;
@@ -141,6 +142,7 @@ class PathSender {
   HeldPaths held_;
   mutable DuePaths due_;  // it keeps only scratch
   PathWriter writer_;
+  std::size_t members_ = 0;  // if it is a model
   PathGroup* group_ = nullptr;
   PrefixSet apart_;
   Instant missing_since_ = never;  // its group's rounds

@@ -161,6 +161,7 @@ class Hub {
 
   [[nodiscard]] Config config() const {
     Config config = customers(rules.size());
+    if (kind_ == Relationship::route_server_client) config.server = server_;
     for (std::size_t at = 0; NeighborConfig & neighbor : config.neighbors) {
       neighbor.session.relationship = kind_;
       neighbor.session.add_path = AddPath::send;
@@ -199,6 +200,7 @@ class Hub {
   }
 
   Relationship kind_;
+  std::shared_ptr<const ServerPolicy> server_ = std::make_shared<const ServerPolicy>();
   UpdateDecoder decoder_;
 
  public:
@@ -264,6 +266,7 @@ class PathGroups : public testing::TestWithParam<Relationship> {
 // --gtest_random_seed=N gives other seeds.
 TEST_P(PathGroups, GiveEachItsDueThroughStallsReloadsAndUpgrades) {
   const std::uint32_t first = 8 * GTEST_FLAG_GET(random_seed);
+  std::size_t paths = 0;
   for (std::uint32_t seed = first; seed < first + 8 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Draws draws{std::mt19937{seed}};
@@ -272,8 +275,10 @@ TEST_P(PathGroups, GiveEachItsDueThroughStallsReloadsAndUpgrades) {
       for (int event = 0; event < 40; ++event) play_an_event(hub, draws);
       hub.settle();
       hub.expect_each_holds_its_due(Draws::routes);
+      paths += hub.clients.back().paths.size();
     }
   }
+  EXPECT_GT(paths, 100);
 }
 
 TEST_P(PathGroups, RecordOnlyWhatAMembersOwnRulesChange) {
