@@ -174,6 +174,12 @@ PrefixMask PathGroup::ids_in_use(PageId page) const {
   return held;
 }
 
+// Nobody may go apart until the model has been marked, or it would miss the review.
+void PathGroup::review() {
+  needs_review_ = is_index_stale_ = true;
+  behind_.clear();
+}
+
 void PathGroup::take_stock() {
   if (!std::exchange(is_index_stale_, false)) return;
   const ExportProfile before = models_bank_[0].profile;

@@ -39,7 +39,7 @@ class PathGroup final : private Riders {
 
   void follow(const PathNews& news);
   // Some member's profile, or any audience, has changed.
-  void review() { needs_review_ = is_index_stale_ = true; }
+  void review();
   // Call after add(), remove() and review(), before anything is sent.
   void take_stock();
   [[nodiscard]] PrefixMask ids_in_use(PageId page) const;
