@@ -154,8 +154,9 @@ Cell DuePaths::cell_for(const DuePath& path) {
     message = &digested_;
   }
   const auto [head, attributes] = message->encoded();
-  const std::uint64_t hash = XXH3_64bits_withSeed(
-      attributes.data(), attributes.size(), XXH3_64bits_withSeed(head.data(), head.size(), basis_.seed));
+  const std::uint64_t hash =
+      XXH3_64bits_withSeed(attributes.data(), attributes.size(),
+                           XXH3_64bits_withSeed(head.data(), head.size(), basis_.seed));
   return {hash >> (64 - Cell::digest_bits) | Cell::is_current, table_.offers.source_of(path.offer)};
 }
 

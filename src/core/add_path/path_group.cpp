@@ -79,7 +79,8 @@ bool PathGroup::suits(const PathSender& sender, std::uint64_t blanket_rules) con
 void PathGroup::enrol(PathSender& sender) {
   const Bank bank = bank_of(sender.slot_);
   if (bank >= by_bank_.size()) by_bank_.resize(bank + 1);
-  if (!by_bank_[bank]) wings_.push_back((by_bank_[bank] = std::make_unique<Wing>(sender.bank_)).get());
+  if (!by_bank_[bank])
+    wings_.push_back((by_bank_[bank] = std::make_unique<Wing>(sender.bank_)).get());
   Wing& wing = wing_of(sender);
   wing.senders[position_of(sender.slot_)] = &sender;
   wing.members |= mask_of(sender.slot_);

@@ -307,8 +307,7 @@ void PathSender::serve_lone(Queue queue, Riders& riders) {
   const PrefixQueue& lone = (this->*queue).lone();
   const effort::Meter meter;
   const auto is_over = [&, start = writer_.size()] {
-    return writer_.size() >= start + round_size(table_) / 8 ||
-           meter.steps() >= most_steps() / 8;
+    return writer_.size() >= start + round_size(table_) / 8 || meter.steps() >= most_steps() / 8;
   };
   for (bool has_room = true; has_room && !lone.empty();)
     has_room = serve(lone.front(), queue, riders, is_over);

@@ -15,8 +15,8 @@ namespace kestrel {
 
 class PathGroup;
 
-// Brings what one recipient holds into line with what it is due. For a member of a group, it has only
-// the prefixes for which that is apart.
+// Brings what one recipient holds into line with what it is due. For a member of a group, it has
+// only the prefixes for which that is apart.
 class PathSender {
  public:
   // For commands: a path that the recipient holds or is due.
@@ -59,7 +59,8 @@ class PathSender {
     return is_rescuing() || !losses_.empty() || !changes_.empty();
   }
   [[nodiscard]] bool is_settled() const {
-    return has_begun_ && !has_urgent_news() && additions_.empty() && to_resend_.empty() && !owes_end_of_rib_;
+    return has_begun_ && !has_urgent_news() && additions_.empty() && to_resend_.empty() &&
+           !owes_end_of_rib_;
   }
   [[nodiscard]] bool owes_end_of_rib() const { return owes_end_of_rib_; }
   // In prefixes.

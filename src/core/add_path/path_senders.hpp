@@ -66,8 +66,8 @@ class PathSenders : private SideOutput, private TableObserver {
   boost::container::flat_map<Slot, std::unique_ptr<PathSender>> senders_;
   std::vector<std::unique_ptr<PathGroup>> groups_;
   std::vector<PathSender*> loners_;  // those in no group
-  std::vector<PathNews> news_;  // joined by page, since every sender must hear of each
-  std::vector<Slot> failed_;    // sources whose sweep is under way
+  std::vector<PathNews> news_;       // joined by page, since every sender must hear of each
+  std::vector<Slot> failed_;         // sources whose sweep is under way
   std::size_t next_to_fill_ = 0;
   std::size_t next_group_ = 0;
 };

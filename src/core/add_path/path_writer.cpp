@@ -60,7 +60,8 @@ void PathWriter::finish() {
 }
 
 std::size_t PathWriter::size() const {
-  std::size_t size = handed_over_ + recipient().out->size() + withdrawn_.ipv4.size() + withdrawn_.ipv6.size();
+  std::size_t size =
+      handed_over_ + recipient().out->size() + withdrawn_.ipv4.size() + withdrawn_.ipv6.size();
   for (const Announcement& announcement : open_) size += announcement.nlri.size();
   return size;
 }

@@ -177,7 +177,8 @@ void save_sender(const Table& table, Saver& state, Slot slot, PathSender& sender
   save_record(table, state, "sent paths", slot, sender.own_record());
   save_lists(table, state, "unshared prefixes", slot,
              [&](PageId page, Buffer& paths, Buffer& /*digests*/) {
-               const PrefixMask held = shared.prefixes_in(page) | sender.own_record().prefixes_in(page);
+               const PrefixMask held =
+                   shared.prefixes_in(page) | sender.own_record().prefixes_in(page);
                for (const unsigned place : SetBits{sender.apart().in_page(page) & held}) {
                  paths.u32(0);
                  table.prefixes.append_nlri({page, bit(place)}, paths);

@@ -263,7 +263,8 @@ class PathGroups : public testing::TestWithParam<Relationship> {
   }
 };
 
-// --gtest_random_seed=N gives other seeds. In 200, a stalled member loses a path just after a reload.
+// --gtest_random_seed=N gives other seeds. In 200, a stalled member loses a path just after a
+// reload.
 TEST_P(PathGroups, GiveEachItsDueThroughStallsReloadsAndUpgrades) {
   const std::uint32_t first = 200 + 8 * GTEST_FLAG_GET(random_seed);
   std::size_t paths = 0;

@@ -24,7 +24,9 @@ inline Prefix numbered(std::uint32_t route, Family family = Family::ipv4) {
   return {Address{Family::ipv6, bytes}, 48};
 }
 
-inline Condition::Test has_as(std::uint32_t asn) { return match::PathContains{AsnSet{{{asn, asn}}}}; }
+inline Condition::Test has_as(std::uint32_t asn) {
+  return match::PathContains{AsnSet{{{asn, asn}}}};
+}
 
 inline Condition::Test has(Community community) {
   const std::uint32_t high = std::to_underlying(community) >> 16;
