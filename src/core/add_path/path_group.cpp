@@ -93,7 +93,7 @@ void PathGroup::enrol(PathSender& sender) {
 void PathGroup::add(PathSender& sender, bool owes_end_of_rib) {
   enrol(sender);
   model_.has_begun_ = true;
-  effort::spend(8 * table_.page_count());
+  effort::spend(effort::Steps{8} * table_.page_count());
   for (PageId page = 0; page < table_.page_count(); ++page) {
     const PrefixGroup all{page, table_.prefixes.used(page)};
     if (size() == 1) model_.held_.copy(sender.held_, all);
@@ -250,10 +250,9 @@ bool PathGroup::can_fill() const {
       (waits_.now() < waits_until_ && !model_.has_lone_news()))
     return false;
   return std::ranges::any_of(wings_, [this](const Wing* wing) {
-    for (const unsigned position : SetBits{wing->members}) {
-      if (has_room(*wing->senders[position])) return true;
-    }
-    return false;
+    SlotMask left = wing->members;
+    while (left != 0 && !has_room(*wing->senders[lowest_bit(left)])) left &= left - 1;
+    return left != 0;
   });
 }
 

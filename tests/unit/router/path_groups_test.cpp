@@ -63,9 +63,8 @@ class Hub {
     const auto connection = [this](std::size_t at) {
       return stage.router.neighbors()[at]->session().established();
     };
-    std::vector<Buffer> unsent;
-    for (std::size_t at = 0; at < clients.size(); ++at)
-      unsent.push_back(connection(at)->take_output());
+    std::vector<Buffer> unsent(clients.size());
+    for (std::size_t at = 0; at < clients.size(); ++at) unsent[at] = connection(at)->take_output();
     Buffer state;
     handover::Saver saver{[&](Bytes records) { state.append(records); }};
     handover::save(stage.router, saver);
@@ -283,11 +282,9 @@ TEST_P(PathGroups, GiveEachItsDueThroughStallsReloadsAndUpgrades) {
 }
 
 TEST_P(PathGroups, RecordOnlyWhatAMembersOwnRulesChange) {
-  std::vector<Rules> rules;
-  for (std::uint32_t at = 0; at < 70; ++at) {
-    rules.push_back(
-        {shared({.conditions = {{has_as(100'000 + 20 * at)}}, .outcome = Outcome::reject})});
-  }
+  std::vector<Rules> rules(70);
+  for (std::uint32_t at = 0; at < rules.size(); ++at)
+    rules[at] = {shared({.conditions = {{has_as(100'000 + 20 * at)}}, .outcome = Outcome::reject})};
   Hub hub{GetParam(), rules};
   load(hub, 0);
   hub.settle();
