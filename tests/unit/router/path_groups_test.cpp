@@ -269,7 +269,7 @@ TEST_P(PathGroups, GiveEachItsDueThroughStallsReloadsAndUpgrades) {
   std::size_t paths = 0;
   for (std::uint32_t seed = first; seed < first + 8 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    Draws draws{std::mt19937{seed}};
+    Draws draws{std::mt19937{seed}, seed % 2 == 1};
     Hub hub{GetParam(), draw_rules(draws, seed % 8 == 0 ? 70 : 9)};
     for (int lap = 0; lap < 4 && !HasFailure(); ++lap) {
       for (int event = 0; event < 40; ++event) play_an_event(hub, draws);

@@ -81,12 +81,13 @@ class OwnRules : public testing::TestWithParam<Relationship> {
 };
 
 TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
-  // In the last, one customer's new tag sorts before a route's own large community, and its old one
+  // In seed 237, one customer's new tag sorts before a route's own large community, and its old one
   // after it. That must not make the route look changed for the others of its lot.
-  for (const std::uint32_t seed : {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 237}) {
+  for (const std::uint32_t seed :
+       {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 237, 1001, 1002, 1003, 1004, 1005, 1006}) {
     if (HasFailure()) return;
     SCOPED_TRACE(seed);
-    Draws draws{std::mt19937{seed}};
+    Draws draws{std::mt19937{seed}, seed > 1000};
     std::vector rules = draws.rules(seed == 1 ? 70 : 20);
     const std::array tables{draws.table(1), draws.table(2)};
     WatchedRouter router{rules, GetParam()};
