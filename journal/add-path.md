@@ -35,7 +35,7 @@ and the reuse of prefix ids, need not tell the side table. The price is that eac
 | **For each prefix and path, the source and a 48-bit digest of the bytes** | All are "mark the prefixes, and send the difference" | 8 bytes a path for each recipient |
 
 The second was built, because one comparison replaces those mechanisms. A change is missed if two digests collide, about once in 10^14, and the seed is secret.
-Its price is that recipients share nothing. A route server with hundreds of such clients would want the first.
+Its price was that recipients shared nothing, until [groups](path-groups.md) came.
 
 The identifier is the number of the path's cell, and not its source's slot. Slots are renumbered by an upgrade. And when the best of two paths is lost,
 the third takes its cell in one UPDATE, so the neighbor never holds fewer or more than two. `send_backup` is the same with one cell and no identifier.
