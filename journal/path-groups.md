@@ -41,7 +41,7 @@ A cell has seconds, peak MiB, and the 99th percentile of unrelated changes.
 | `transit --clients 200 --own-address` | | 8.9 / 108 / 0.09 |
 | `reflector --clients 200 --share 0.3 --rules prefix`; `community` | | 4.1 / 59 / 0.06; 10.2 / 330 / 0.09 |
 | `reflector --clients 1` | 4.3 / 119 / 0.07 | 5.6 / 123 / 0.05 |
-| `reflector --clients 50 --share 0.05 --rules tag` | 2.4 / 87 / 1.6, at 3a5d69de | 2.8 / 95 / 0.19 |
+| `reflector --clients 50 --share 0.05 --rules tag` | 2.4 / 87 / 1.6, at 3a5d69de | 2.8 / 95 / 0.19, as groups of one |
 
 The reflector sends 16.6 GB and the server 27.8 GB, so two cores spend most of the time in TCP. In one run of the server that took 14.3 s, 386 rounds took 1.2 s to make and 9.1 s to write.
 Those rounds ended at their limit of effort with about 35 KB, and each cost 2,000 writes. The limit now grows with the group. With that, and with `ClientOutbox` no longer following banks whose clients are all set aside, 10.7 to 14.3 s became 9.3 to 9.9.
@@ -50,7 +50,8 @@ Those rounds ended at their limit of effort with about 35 KB, and each cost 2,00
 
 - At the server, a round takes 25 to 50 ms on two cores, and a turn with much input has several. So unrelated changes miss 0.1 s.
 - A reload of export rules closes the whole group's `SwapGate` until every held prefix has been looked at, and new prefixes wait that long.
-- A member with a tag of its own is a group of one. That shares nothing, and costs 20 to 30% more than a sender without a group did.
+- A recipient with a tag of its own shares nothing. As a group of one it took 4.2 s of processor time over a loss, against 2.0 s before. So the first recipient with given rules for every route now stays out of groups.
+- A single recipient without such rules is still a group of one, which costs it up to 30%.
 - Members that all read slowly, each at its own pace, each encode for themselves, apart from what `Party` saves. So do late callers.
 - Members that a reload makes unlike their group stay in it, apart everywhere, until they call again.
 

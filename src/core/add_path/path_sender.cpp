@@ -70,6 +70,7 @@ void PathSender::begin(bool owes_end_of_rib) {
   has_begun_ = true;
   owes_end_of_rib_ = owes_end_of_rib;
   next_hop_ = recipient().profile.next_hop;
+  blanket_rules_ = blanket_rules_of(recipient().profile);
   for (PageId page = 0; owes_end_of_rib && page < table_.page_count(); ++page)
     before_end_of_rib_.add({page, own_in(page)});
   outdate_all();

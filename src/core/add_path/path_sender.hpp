@@ -78,6 +78,8 @@ class PathSender {
   [[nodiscard]] const HeldPaths& own_record() const { return held_; }
   DuePaths& due() { return due_; }
   [[nodiscard]] PathGroup* group() const { return group_; }
+  // As they were when it began.
+  [[nodiscard]] std::uint64_t blanket_rules() const { return blanket_rules_; }
   [[nodiscard]] const PrefixSet& apart() const { return apart_; }
   [[nodiscard]] const Recipient& recipient() const { return bank_[position_of(slot_)]; }
 
@@ -144,6 +146,7 @@ class PathSender {
   mutable DuePaths due_;  // it keeps only scratch
   PathWriter writer_;
   std::size_t members_ = 0;  // if it is a model
+  std::uint64_t blanket_rules_ = 0;
   PathGroup* group_ = nullptr;
   PrefixSet apart_;
   Instant missing_since_ = never;  // its group's rounds

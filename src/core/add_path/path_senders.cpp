@@ -53,7 +53,15 @@ void PathSenders::begin(PathSender& sender, bool owes_end_of_rib) {
     const std::uint64_t blanket_rules = blanket_rules_of(sender.recipient().profile);
     const auto found = std::ranges::find_if(
         groups_, [&](const auto& group) { return group->suits(sender, blanket_rules); });
-    (found != groups_.end() ? **found : found_group(sender)).add(sender, owes_end_of_rib);
+    if (found != groups_.end()) {
+      (*found)->add(sender, owes_end_of_rib);
+    } else if (blanket_rules == 0 ||
+               std::ranges::count(loners_, blanket_rules, &PathSender::blanket_rules) != 0) {
+      found_group(sender).add(sender, owes_end_of_rib);
+    } else {
+      // Such rules are often its own, and a group of one takes up to twice as long over a loss.
+      sender.begin(owes_end_of_rib);
+    }
   }
   if (sender.group() != nullptr) std::erase(loners_, &sender);
 }
