@@ -182,7 +182,7 @@ bool ConditionalRoutes::may_hide(const Prefix& aggregate, Slot slot, bool is_hid
     });
   }
   const PathSender* sender = rib.path_senders().find(slot);
-  if (is_hidden || (sender != nullptr ? sender->held().has_any(id) : choice.is_advertised_to(slot)))
+  if (is_hidden || (sender != nullptr ? sender->holds(id) : choice.is_advertised_to(slot)))
     return true;
   needs_review_ = true;
   return false;
