@@ -14,6 +14,7 @@ namespace {
 using kestrel::Rule;
 using namespace std::chrono_literals;
 using namespace random_rules;
+using random_rules::numbered;
 
 // Every neighbor is sent paths with identifiers, and keeps a table of them.
 class Hub {

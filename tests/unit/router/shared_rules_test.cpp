@@ -13,6 +13,7 @@ namespace {
 using kestrel::Rule;
 using namespace std::chrono_literals;
 using namespace random_rules;
+using random_rules::numbered;
 
 constexpr std::size_t providers = 2;
 
