@@ -303,6 +303,7 @@ Side Monitor::side_of(const LiveSession& session) const {
             session.socket->cable->traits.is_antique, removes_meds_};
   if (std::ranges::any_of(router_.config().originations, &Origination::hides_specifics))
     side.hides = &session.hides;
+  side.is_poor = session.neighbor->is_poor();
   return side;
 }
 

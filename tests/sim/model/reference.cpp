@@ -127,6 +127,12 @@ void keep_equals(const Blueprint& router, std::vector<Route>& routes, bool remov
   });
 }
 
+bool would_not_be_forwarded(Side side, const Prefix& prefix, const Route& route) {
+  const bool is_reflected = side.neighbor.relationship == internal && is_internal(route);
+  return !side.router.host.forwards[prefix.family()] && route.from != nullptr &&
+         !is_request(route) && !is_reflected && !keeps_next_hop(side.neighbor.exports, prefix);
+}
+
 bool is_hidden(Side side, const Prefix& prefix, const Route& route) {
   return side.hides != nullptr && !route.attributes.has(Community::blackhole) &&
          (*side.hides)(prefix);
@@ -137,6 +143,7 @@ bool may_go(Side side, const Prefix& prefix, const Route& route) {
   const Attributes& attributes = route.attributes;
   if (route.from == &to || !to.families[prefix.family()]) return false;
   if (attributes.has(Community::no_advertise) || is_hidden(side, prefix, route)) return false;
+  if (would_not_be_forwarded(side, prefix, route)) return false;
   if (to.relationship == internal) {
     return !is_internal(route) || route.from->reflector_client || to.reflector_client;
   }
@@ -250,6 +257,11 @@ std::optional<Route> imported(Side side, const Prefix& prefix, const Attributes&
   const bool was_tagged_in_our_as =
       is_internal(route) && received.has(Community::graceful_shutdown) && !side.is_draining;
   if (attributes.has(Community::graceful_shutdown) && !was_tagged_in_our_as) route.preference = 0;
+  if (side.is_poor && !route.is_request && is_customers(route, side.router.self.asn)) {
+    attributes.path.insert(attributes.path.begin(), 5, Asn{attributes.path.front()});
+  } else if (side.is_poor && !route.is_request && route.preference > 0) {
+    route.preference = (route.preference / 50) + 1;
+  }
   attributes.local_pref = received.local_pref;
   route.stays_at_server =
       route.is_served() &&
