@@ -12,6 +12,8 @@ using enum Stage;
 constexpr Duration time_to_return = Seconds{4};
 // This and our patience are all that one neighbor can cost.
 constexpr Duration lull = Milliseconds{900};
+// Two neighbors can excuse each other for ever, so after this we wait for nobody for a while.
+constexpr Duration longest_wait = Seconds{10};
 constexpr Duration gap_in_a_spell = Seconds{1};
 constexpr Duration time_to_gather = Milliseconds{30};
 constexpr Duration longest_time_to_gather = Milliseconds{500};
@@ -164,7 +166,10 @@ void Order::begin_transfer(Slot slot, Transfer transfer) {
 
 void Order::close(Stage stage, Stage from_outside) {
   if (stage >= closed_ && from_outside >= closed_from_outside_) return;
-  if (!is_waiting()) ++waves_;
+  if (!is_waiting()) {
+    ++waves_;
+    if (now_ > waited_at_ + gap_in_a_spell) waiting_since_ = now_;
+  }
   closed_ = std::min(closed_, stage);
   closed_from_outside_ = std::min(closed_from_outside_, from_outside);
   may_owe_markers_ = true;
@@ -186,7 +191,7 @@ Instant Order::charged_from(Slot slot) const {
 }
 
 Instant Order::end_of_wait(Slot slot) const {
-  return charged_from(slot) + parties_[slot].patience.left();
+  return now_ < rests_until_ ? now_ : charged_from(slot) + parties_[slot].patience.left();
 }
 
 void Order::charge(Slot slot) {
@@ -204,6 +209,8 @@ Instant Order::review_gathering() {
 
 Instant Order::run(bool is_decided) {
   if (!may_owe_markers_) return never;
+  if (is_waiting() && now_ >= waiting_since_ + longest_wait)
+    waiting_since_ = rests_until_ = now_ + time_to_return;
   Instant due = review_gathering();
   Stage closed = gathering_;
   Stage from_outside = gathering_;
@@ -223,6 +230,7 @@ Instant Order::run(bool is_decided) {
   last_run_ = now_;
   close(closed, from_outside);
   if (is_waiting()) waited_at_ = now_;
+  if (closed != done) due = std::min(due, waiting_since_ + longest_wait);
   if (is_decided) std::tie(closed_, closed_from_outside_) = std::pair{closed, from_outside};
   review_debts();
   return due;

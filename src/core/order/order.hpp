@@ -190,6 +190,8 @@ class Order {
   bool abstains_ = false;
   bool is_in_wave_ = false;
   Instant waited_at_ = Instant::min();
+  Instant waiting_since_;  // with no gap worth the name
+  Instant rests_until_ = Instant::min();
   bool may_owe_markers_ = false;
   // The latest input of a wave, and the latest from another neighbor.
   std::array<Progress, 2> progress_;

@@ -22,9 +22,11 @@ void Exporter::review(std::span<Decision> decisions) {
 
 void Exporter::keep_order(const Circumstances& circumstances) {
   is_table_complete_ = circumstances.is_complete;
-  order().set_abstains(std::ranges::any_of(banks_, [](const auto& outbox) {
-    return (outbox->recipients().reflector_clients() | outbox->aside()) != 0;
-  }));
+  // A drain's steps are timed too.
+  order().set_abstains(has_timed_news_ || std::ranges::any_of(banks_, [](const auto& outbox) {
+                         const Recipients& bank = outbox->recipients();
+                         return (bank.reflector_clients() | bank.draining() | outbox->aside()) != 0;
+                       }));
   if (order().is_waiting() && std::exchange(waves_seen_, order().waves()) != order().waves())
     holds_.yield_to_wave();
   due_ = std::min(due_, order().run(circumstances.is_decided));

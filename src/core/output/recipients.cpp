@@ -129,6 +129,7 @@ void Recipients::add_to_audiences(unsigned position, const Entitlement& its) {
   include_if(has_trait(its.relationship, trait::gets_transit), masks_.customers);
   include_if(is_collector, masks_.collectors);
   include_if(its.is_reflector_client, masks_.reflector_clients);
+  include_if(recipients_[position].profile.draining, masks_.draining);
   include_if(its.takes_default_route, masks_.default_route_takers);
   include_if(its.default_needs_provider, masks_.needing_a_provider);
   include_if(is_internal || its.takes_blackholes, masks_.blackhole_takers);

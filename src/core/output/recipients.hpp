@@ -76,6 +76,7 @@ class Recipients {
   [[nodiscard]] SlotMask internal() const { return masks_.internal; }
   [[nodiscard]] SlotMask customers() const { return masks_.customers; }  // and siblings
   [[nodiscard]] SlotMask reflector_clients() const { return masks_.reflector_clients; }
+  [[nodiscard]] SlotMask draining() const { return masks_.draining; }
   // Those who get nearly every route.
   [[nodiscard]] SlotMask customers_and_clients(Family family) const {
     return (masks_.customers & masks_.families[family]) | masks_.clients_by_family[family];
@@ -128,6 +129,7 @@ class Recipients {
     SlotMask customers = 0;  // and siblings
     SlotMask collectors = 0;
     SlotMask reflector_clients = 0;
+    SlotMask draining = 0;
     SlotMask keeping_reflected_next_hops = 0;
     SlotMask default_route_takers = 0;
     SlotMask needing_a_provider = 0;

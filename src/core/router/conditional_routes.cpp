@@ -118,6 +118,7 @@ void ConditionalRoutes::judge(Instant now) {
   for (const auto& [prefix, deadline] : leaving_)
     wanted.emplace(prefix, live.from_host().at(prefix));
   live.set_host_routes(std::move(wanted));
+  parts_.rib.exporter().set_has_timed_news(!leaving_.empty());
   review_hiding(now);
 }
 
@@ -141,6 +142,7 @@ void ConditionalRoutes::end_leaves(Instant now) {
   LiveRouteMap routes = live.from_host();
   std::erase_if(leaving_,
                 [&](const auto& leave) { return is_over(leave) && routes.erase(leave.first); });
+  parts_.rib.exporter().set_has_timed_news(!leaving_.empty());
   live.set_host_routes(std::move(routes));
 }
 

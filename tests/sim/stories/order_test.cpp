@@ -273,6 +273,24 @@ TEST_F(Carrier, ADeadlinePassesGatesThatTwoNeighborsKeepClosed) {
   EXPECT_LE(took, 5s);
 }
 
+TEST_F(Carrier, NewRoutesPassGatesThatTwoNeighborsKeepClosed) {
+  keep_gates_closed();
+  EXPECT_THAT(time_for_many(shop), AllOf(Gt(2s), Le(12s)));
+}
+
+TEST_F(Carrier, ADrainWaitsForNoWave) {
+  announce_many(shop);
+  net.settle();
+  keep_gates_closed();
+  net.set_draining(carrier, top, true);
+
+  const auto is_tagged = [&] {
+    const std::optional<Route> route = net.route(top, prefix_of(shop, 1));
+    return route && route->attributes.has(Community::graceful_shutdown);
+  };
+  EXPECT_LT(time_until(is_tagged), 500ms);
+}
+
 TEST_F(Carrier, AColleaguesRouteThroughANetworkThatWeHaveLostTooPassesAsSoon) {
   const RouterIndex colleague = net.add_router(Asn{100});
   net.join(carrier, colleague);

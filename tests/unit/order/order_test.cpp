@@ -201,11 +201,23 @@ TEST_F(OrderTest, NeitherDoesSayingDoneOrReconnecting) {
 TEST_F(OrderTest, TheWaitLastsWhileOthersDeliverAndAtMostTwoSecondsMore) {
   order.hear(customer, {up});
   order.hear(provider, {down});
-  EXPECT_EQ(time_closed(45s, [this] { order.note_input(provider, 1000); }), 45s);
+  EXPECT_EQ(time_closed(7s, [this] { order.note_input(provider, 1000); }), 7s);
   EXPECT_EQ(order.closed(), below);
 
   EXPECT_LE(due - now, 2s);
   EXPECT_EQ(closed_after(due - now), done);
+}
+
+TEST_F(OrderTest, TwoNeighborsThatExcuseEachOtherKeepNoGateClosedForEver) {
+  for (const Slot slot : {customer, other_customer}) order.hear(slot, {up});
+  const auto deliver = [this] {
+    for (const Slot slot : {customer, other_customer}) order.note_input(slot, 1000);
+  };
+  for (unsigned round = 0; round < 3; ++round) {
+    time_closed(10'100ms, deliver);
+    EXPECT_EQ(time_closed(3800ms, deliver), 0s);
+    time_closed(100ms, deliver);
+  }
 }
 
 TEST_F(OrderTest, OnDistantLinksOnlyAChangeThatLastsStartsAWave) {
