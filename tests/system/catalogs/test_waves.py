@@ -16,7 +16,7 @@ from harness.kestrel import Kestrel
 from harness.metrics import fetch
 from harness.network import Network
 from harness.peers.bird import Bird
-from harness.speaker import Speaker
+from harness.speaker import Speaker, start_with
 from harness.upgrades import Upgradable
 from harness.waiting import wait_equal, wait_for
 
@@ -169,3 +169,33 @@ def test_every_daemon_is_upgraded_in_a_wave(network: Network) -> None:
 
     line.wait_delivered(NEW)
     line.assert_unharmed()
+
+
+def test_an_aggregate_leaves_only_after_its_specifics_have_passed_a_wave(network: Network) -> None:
+    aggregate, condition, specifics = "1.0.0.0/8", "9.9.9.0/24", range(300)
+    kestrel = Kestrel(network, 64500, hold_time=240)
+    kestrel.more_config = (f'[[originate]]\nprefixes = ["{aggregate}"]\n'
+                           f'while_learned = "{condition}"\nhide_specifics = true\n')
+    busy = [Source(network, asn) for asn in (64520, 64521)]
+    for source in busy:
+        source.attach(kestrel, "customer")
+    customer = Speaker(network, 64510).attach(kestrel, "customer")
+    provider = Speaker(network, 64511).attach(kestrel, "provider")
+    start_with(kestrel, *busy, customer, provider)
+    customer.announce(condition)
+    wait_equal(lambda: set(provider.routes()), {aggregate, condition})
+    customer.send(tables.announcements(customer, specifics, per_set=1))
+    wait_for(lambda: set(kestrel.routes()) >= prefixes(specifics), "the specifics")
+
+    def has_left() -> bool:
+        # Each passes for progress while the router waits for the other.
+        for source in busy:
+            source.send(tables.withdrawals(NEW[:80]))
+        return aggregate not in provider.routes()
+
+    for source in busy:
+        source.mark(BUSY)
+    customer.withdraw(condition)
+    wait_for(has_left, "the aggregate to leave")
+
+    assert set(provider.routes()) >= prefixes(specifics)
