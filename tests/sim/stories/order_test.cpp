@@ -368,18 +368,20 @@ TEST_F(Carrier, NoMarkerOvertakesTheRoutesThatManyRecipientsShare) {
     customers.push_back(net.add_router(Asn{asn}));
     net.sell_transit(carrier, customers.back());
   }
-  net.edit(right, carrier).route_groups = false;
+  const RouterIndex plain = net.add_router(Asn{800});
+  net.sell_transit(carrier, plain);
+  net.edit(plain, carrier).route_groups = false;
   net.settle();
   stall(left);
-  announce_many(right, 0, 200);
+  announce_many(plain, 0, 200);
   net.advance(100ms);
-  ASSERT_FALSE(net.route(customers.back(), prefix_of(right, 200)));
+  ASSERT_FALSE(net.route(customers.back(), prefix_of(plain, 200)));
   const std::uint64_t waves = net.total().waves;
 
   net.advance(2s);
   EXPECT_GE(net.total().waves, waves + customers.size());
   for (const RouterIndex customer : customers)
-    EXPECT_TRUE(net.route(customer, prefix_of(right, 200)));
+    EXPECT_TRUE(net.route(customer, prefix_of(plain, 200)));
 }
 
 TEST(Order, TheMonitorFindsARouterThatIsDoneTooSoon) {
