@@ -27,10 +27,10 @@ If a neighbor is a round trip of 1 ms or more away, such changes must also have 
 
 **What passes.** An event of up to 16 rows is *lone*, up to 64 rows a second. Inside a wave the sender marks its lone routes, since a wave also arrives in small pieces. NAME records pass too.
 
-**How long a router waits.** It has 1 s of *patience* for each neighbor. That runs down only when no *other* neighbor has sent routes of a wave, and the neighbor itself no report, for 0.9 s.
-A router *reports* to those who wait for it when a neighbor that it awaits sends routes or a report, at most twice a second. So reports have no timer, and stop when the wave does. A report restores the patience, for 40 s in all.
+**How long a router waits.** It has 1 s of *patience* for each neighbor. That runs down only when no *other* neighbor has sent routes of a wave for 0.9 s.
+Neighbors can so excuse each other, or take turns. A router therefore waits 10 s at most, and then for nobody for 4 s.
 
-**Who has no part.** Sessions without the feature, siblings and route servers are never waited for. A router with reflector clients, or that sends further paths, *abstains* and says so. Backups from all these are held as before, and so are those of a neighbor on which we have given up.
+**Who has no part.** Sessions without the feature, siblings and route servers are never waited for. A router with reflector clients, or that sends further paths, *abstains* and says so. So does one that is draining a session or withdrawing an aggregate, since timers run on those. Backups from all these are held as before, and so are those of a neighbor on which we have given up.
 All recipients wait behind our gates, though, whatever their make.
 
 `src/core/order/README.md` has the invariants.
@@ -50,6 +50,20 @@ The machine was very busy with compilers, so **trust the counts**. Equal real ru
 The simulator's cores are plain queues, which batch input as well as the daemon's yield does at its best. So it shows no trickle, and its processor time shows no gain from the order. Use it for idle meshes and for counts of messages.
 
 ## Today
+
+Real daemons ran the filtering chain of 200, with `--members 64 --seed 58`, on one core of a very busy machine. Cells give two runs without the order, and then four of 62eb3c8e.
+
+| | seconds | messages, millions | prefixes, against the fewest | harm, router-seconds |
+| --- | --- | --- | --- | --- |
+| cold start | 40–44 → 38–45 | 9.7–11.8 → 5.5–6.2 | 1.8 → 1.5–1.6 | |
+| partition | **26 → 33–37** | **2.6 → 4.0–4.1** | **1.75 → 2.5** | 74–76 → 16–22 |
+| heal | 50–51 → 29–39 | 9.0 → 4.8–6.2 | 3.8 → 2.4–2.9 | |
+
+Both runs without the order had two late withdrawals. The four with it had none, and no reset or withdrawal of last resort.
+
+## With reports
+
+These figures are from before [reports](#reports) were taken out and waits were limited to 10 s. They overstate today's gain in any wave that lasts longer than about 2 s.
 
 **Crowded.** Real daemons on one core, which is three to four times the load that the lab allows. The meshes of 200 have `--seed 58`, and the chain `--members 64`. The chain of 320 has `--members 80 --seed 77`.
 Cells give the daemon without the order, and then with it. Each ran twice, but the unordered chain of 320 once. Every promise held in all of them, with no reset and no withdrawal of last resort.
@@ -119,6 +133,8 @@ The price is that a crowded mesh with 10 ms links is unordered for its first 2 s
 
 ### Reports
 
+With [the patch](experiments/progress-reports.patch), a router that waits tells those who wait for it, twice a second, that routes are still moving. That restores their patience.
+
 | rule | cold start | partition | heal | waits given up |
 | --- | --- | --- | --- | --- |
 | no reports | 26 / 3.9 | 23 / 3.3 | 18 / 3.9 | 2,619 |
@@ -126,10 +142,21 @@ The price is that a crowded mesh with 10 ms links is unordered for its first 2 s
 | believed for 80 s, three runs | 22–27 / 3.4–3.7 | 12–15 / 2.0–2.1 | 15–20 / 3.1–3.4 | 15–52 |
 | no bound at all | 26 / 3.5 | 16 / 2.0 | 17 / 3.3 | 0 |
 
-Trust that ends before the wave does is worth nothing, so it is 40 s, which leaves 20 of promise 3's minute. **A neighbor that forges reports can delay large changes by that much.** Lost routes still pass at their deadlines, and lone changes at once.
-One that is stuck, paused or slow, or that sends routes for ever, sends no report and costs at most 2 s as before.
+Trust that ends before the wave does is worth nothing, so it was 40 s. **A neighbor that forged reports could delay everyone's large changes by that much,** where 2 s are allowed. A cycle of providers could also cost several times 2 s. So reports are out.
 
-At first a rising stage counted as progress too. In a cycle of providers each giving up then restored the others' patience, and a loss took 6.8 s. Routes that follow a giving up still do that, so a large wave in such a cycle can cost several times 2 s.
+That costs the crowded partition its gain. It takes 23 s for 12 to 15, and sends half as many messages again. With the limit of 10 s as well, it is slower than with no order at all. Cold starts and heals keep about half of their saving in messages, and the harm stays low.
+A cycle of providers now costs at most 2 s in the stories, on eight seeds.
+
+### Beside routers that have no part
+
+With 40% of 100 routers on e0211dd8, a partition took 2.4 to 4.2 s, against 0.5 s without the order. [Where the time goes](where-the-time-goes.md) has the mesh.
+A router that holds a backup from an old provider asks about it. The question can reach a new router, whose answer waits at a gate until the asker is done. Only a timer ends that.
+
+| change | the partition, s |
+| --- | --- |
+| none | 2.4, 3.7, 4.2 |
+| a hold on a backup from above does not delay "done" to providers and peers | 0.7, 2.5, 2.5 |
+| and no route stays in a wave | MIXED |
 
 ### The partition's extra prefixes
 
@@ -243,5 +270,7 @@ A wave follows the longest chain of providers, at two or three links for each AS
 - Output's rule 6, `crowding` and the holds stay. Standard BGP, distant links and neighbors that abstain have no wave, and rely on them. Removing them was not tried.
 - An unrelated change of more than 16 rows waits at closed gates. So does a lone one at the next router, if it left late after a hold or the kernel.
 - A cycle of providers is not detected.
-- The monitor takes the router's word for which changes are lone, and does not check that a report is true.
+- The monitor takes the router's word for which changes are lone, and does not know the limit of 10 s.
+- One stuck neighbor costs up to 10 s, and not 2, while another keeps sending waves.
+- An unrelated failover of more than 16 rows waits too. A router whose colleague has the backup, and is in a wave, had no route for 9.6 s, against 0.02 s without the order.
 - Never run: 10,000 daemons, several machines, and real daemons on crowded cores with delayed links under today's rule.

@@ -75,7 +75,7 @@ Medians of three runs. Its cores are computing / kernel / idle / stolen, and the
 
 - The cold start, the cuts, the partition and the heal agree within 8% in their last times. Their shares of the cores agree within 6 points.
 - **Returns do not repeat.** The carrier's took 1.43 s against the study's 3.04, and the large member's 0.63 against 1.42. The ranges overlap, and a return depends on when the last redial happens to come.
-- The lab counts up to 45% more turns in the cuts, and 11 to 17% more in the large events. The cause was not traced.
+- The lab counts up to 45% more turns in the cuts, and 11 to 17% more in the large events. [Ordered repair](ordered-repair.md#beside-routers-that-have-no-part) follows that up.
 - **A partition's last link is detected after 1.6 to 1.8 s,** where the study's limit assumes 0.4 s. The cores are saturated by then.
 - The study's 1 ms is too much for a small member, which needs 0.2 ms of each daemon.
 
@@ -141,7 +141,7 @@ Two of the three heals ended with a tail of 1.5 and 2.9 s that the lab put down 
 
 ## After ordered repair
 
-Commit c3c4e2ac ran in turn with 3a5d69de, three times each, on 32 quiet cores. The mesh is the one above with the fresh seed 8407 and `--cut carrier,partition`, and the same lab ran both. Besides the order, the new commit has the fix of bug 1031.
+Commit c3c4e2ac ran in turn with 3a5d69de, three times each, on 32 quiet cores. The mesh is the one above with the fresh seed 8407 and `--cut carrier,partition`, and the same lab ran both. Besides the order, the new commit has the fix of bug 1031. All ordered runs in this section still had [progress reports](ordered-repair.md#reports) and no limit of 10 s.
 Every run kept promises 1 to 4, with no reset, false suspicion or last resort. Cells are medians for the new commit.
 
 | event | limit, s | half | 90% | last (range) | CPU-s | cores: computing / kernel / idle | a daemon runs / waits for a core / sleeps | turns | prefixes sent / fewest | 3a5d69de's last |
@@ -174,4 +174,4 @@ Bold cells are slower. The chains' cold starts send about 1.2 times the fewest p
 
 These ran once, on shared cores. Lines of three daemons carried waves with e0211dd8 in each place, and in all three. An `upgrade` from it during a large change ended no session.
 100 daemons with 60,000 prefixes (seed 8201, `--multi-origin 0.3`) kept all five promises through cuts and random faults, with `--bird 0.05` and with 40% of them on e0211dd8.
-**In that mix with e0211dd8, the partition took 3.7 and 1.9 s with the order, against 0.5 s in one run without.** The cause was not traced.
+**In that mix with e0211dd8, the partition took 3.7 and 1.9 s with the order, against 0.5 s in one run without.** [Ordered repair](ordered-repair.md#beside-routers-that-have-no-part) follows that up.
