@@ -34,6 +34,7 @@ So the usual aggregate reaches the Internet with no community.
 
 A missing route carries no marks, so `unless_learned` needs two more rules. Of several standbys for one prefix, the lowest router wins, without a timer.
 Two routers that each yield to the other's prefix have two stable states, and swap in step for ever; a random pause of up to 2 s parts them.
+The marks stop at [the Internet baseline](bugs/1101-condition-marks-cross-the-internet.md), so the pause follows every yielding.
 A ring of three such routers has no stable state, and keeps changing.
 
 A standby at LOCAL_PREF 400 would displace the real route at the colleague that hears it, and never learn of its return. It has 0, as an own default has.

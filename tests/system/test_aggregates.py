@@ -1,6 +1,8 @@
 """docs/origination.md: routes that follow learned ones, and generated default routes."""
 
 import re
+import socket
+import time
 
 import pytest
 
@@ -122,6 +124,41 @@ def test_a_standby_gives_way_also_with_the_baseline(network: Network) -> None:
     primary.announce(prefix)
     wait_equal(colleague.routes, {prefix: (primary.asn,)})
     assert f"the learned route for {prefix} is in unless_learned" in kestrel.ctl("explain", prefix)
+
+
+def test_a_standby_waits_for_the_first_tables(network: Network) -> None:
+    """Nobody calls, so the wait runs out. The simulator has the stories in which someone does."""
+    kestrel = Kestrel(network)
+    kestrel.more_config = example("unless_learned")
+    Speaker(network, 64502).attach(kestrel, "customer")
+    before = time.monotonic()
+    kestrel.start()
+    wait_equal(kestrel.routes, {STANDBY: ()})
+    assert time.monotonic() - before >= 4
+
+
+def test_marks_do_not_cross_the_internet_baseline(network: Network) -> None:
+    prefix, beacon = "45.10.0.0/24", "45.11.0.0/24"
+    kestrel = Kestrel(network, internet_baseline=True)
+    kestrel.more_config = f'[[originate]]\nprefixes = "{prefix}"\nwhile_learned = "{beacon}"\n'
+    provider = Speaker(network, 64501).attach(kestrel, "provider")
+    colleague = Speaker(network, kestrel.asn).attach(kestrel, None)
+    start_with(kestrel, provider, colleague)
+    our_mark = wire.u32(4294967294) + wire.u32(kestrel.asn) + socket.inet_aton(kestrel.id)
+    provider.announce(beacon, more={wire.LARGE_COMMUNITIES: our_mark})
+    assert wire.LARGE_COMMUNITIES not in provider.wait_route(prefix).attributes
+    assert our_mark in colleague.wait_route(prefix).value(wire.LARGE_COMMUNITIES)
+    assert wire.LARGE_COMMUNITIES not in colleague.wait_route(beacon).attributes
+
+
+def test_only_a_generated_default_gives_its_community_a_meaning(network: Network) -> None:
+    kestrel = Kestrel(network, originate=[f"{STANDBY} 64500:1:65535"])
+    customer = Speaker(network, 64502).attach(kestrel, "customer")
+    colleague = Speaker(network, kestrel.asn).attach(kestrel, None, default_route=True)
+    start_with(kestrel, customer, colleague)
+    tag = wire.u32(64500) + wire.u32(1) + wire.u32(65535)
+    assert customer.wait_route(STANDBY).value(wire.LARGE_COMMUNITIES) == tag
+    assert colleague.wait_route(DEFAULT).value(wire.LARGE_COMMUNITIES) == tag
 
 
 def test_an_inner_router_forwards_by_a_default_while_the_border_has_a_provider(

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "core/policy/business_rules.hpp"
+#include "core/policy/condition_marks.hpp"
 #include "core/wire/border_attributes.hpp"
 
 namespace kestrel {
@@ -196,7 +197,8 @@ Reach business_reach(const ImportProfile& profile, const Attributes& route, bool
 
 bool is_generated_default(const ImportProfile& profile, const Attributes& route, bool is_default) {
   return is_default && profile.relationship == internal && route.path.empty() &&
-         has_tag(route, generated_tag(profile.own_asn));
+         has_tag(route, generated_tag(profile.own_asn)) &&
+         !has_customer_tag(route, profile.own_asn);
 }
 
 bool asks_to_linger(const ImportProfile& profile, const Attributes& received) {
@@ -252,6 +254,7 @@ const char* to_string(Rejection rejection) {
 void strip_foreign_parts(const ImportProfile& profile, Attributes& route) {
   if (profile.relationship != internal) strip_entering_the_as(route);
   if (profile.relationship != internal && !profile.server) remove_tags(route, profile.own_asn);
+  if (profile.faces_internet) remove_condition_marks(route);
 }
 
 PathFault path_fault_of(Offer offer) {

@@ -39,6 +39,7 @@ struct ImportProfile {
   std::vector<Address>
       only_next_hops;  // unless empty, no other of the session's family is accepted
   bool is_quarantined = false;
+  bool faces_internet = false;  // it has the Internet baseline
   // Empty without a kernel table. Says whether the route's next hop can be forwarded to.
   std::function<bool(Slot, const Attributes&)> resolves_next_hop;
   // Set with it. Says whether one that cannot has a discard route of its own.

@@ -4,6 +4,7 @@
 
 #include "core/base/private_asn.hpp"
 #include "core/policy/business_rules.hpp"
+#include "core/policy/condition_marks.hpp"
 #include "core/wire/border_attributes.hpp"
 
 namespace kestrel {
@@ -97,6 +98,7 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.cluster_id,
                       of.relationship,
                       of.remove_private_as,
+                      of.faces_internet,
                       of.replaced_as,
                       of.removes_meds,
                       of.draining,
@@ -170,6 +172,8 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
                               ? rewrite_for_outside(profile, prefix_class)
                               : rewrite_for_internal(route, source, profile, prefix_class);
   if (route.assessment().is_served) remove_reasons(attributes_, profile.own_asn);
+  if (route.assessment().is_generated && profile.relationship != internal)
+    std::erase(attributes_.large_communities, generated_tag(profile.own_asn));
   if (was_request) mark_request(attributes_, route, profile.relationship == internal);
   return finish_next_hop(verdict, family, profile);
 }
@@ -240,6 +244,7 @@ Verdict ExportedRoute::rewrite_for_outside(const ExportProfile& profile, PrefixC
   attributes_.cluster_list.clear();
   if (!attributes_.opaque.empty()) strip_leaving_the_as(attributes_);
   remove_tags(attributes_, profile.own_asn);
+  if (profile.faces_internet) remove_condition_marks(attributes_);
   if (!attributes_.only_to_customer &&
       (profile.relationship == customer || profile.relationship == peer || profile.server)) {
     attributes_.only_to_customer = shown_asn;  // RFC 9234 §5

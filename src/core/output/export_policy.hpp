@@ -41,6 +41,7 @@ struct ExportProfile {
   bool default_needs_provider = false;  // if it is one that we generate
   bool takes_blackholes = false;
   bool remove_private_as = false;
+  bool faces_internet = false;     // it has the Internet baseline
   bool takes_own_as = false;       // in a path
   std::optional<Asn> replaced_as;  // by ours
   RouterId neighbor_id{};

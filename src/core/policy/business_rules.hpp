@@ -33,7 +33,7 @@ constexpr LargeCommunity discard_tag(Asn own) { return {std::to_underlying(own),
 // end in a neighbor's AS, and none has this number (RFC 7300).
 constexpr LargeCommunity linger_tag(Asn own) { return {std::to_underlying(own), 1, 4294967295}; }
 
-// Marks a generated default route on internal sessions. No AS has this number either.
+// Marks a generated default route on internal sessions. On any other route it is the operator's.
 constexpr LargeCommunity generated_tag(Asn own) { return {std::to_underlying(own), 1, 65535}; }
 
 // A looking glass takes OUR_ASN:1101:N for our reason to reject a route.
@@ -53,7 +53,7 @@ inline bool has_customer_tag(const Attributes& attributes, Asn own) {
 inline void remove_tags(Attributes& attributes, Asn own) {
   std::erase_if(attributes.large_communities, [&](LargeCommunity community) {
     return community == customer_tag(own) || community == discard_tag(own) ||
-           community == linger_tag(own) || community == generated_tag(own);
+           community == linger_tag(own);
   });
 }
 

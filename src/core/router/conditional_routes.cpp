@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/add_path/path_sender.hpp"
+#include "core/router/first_tables.hpp"
 #include "core/router/hidden_specifics.hpp"
 #include "core/router/learned_conditions.hpp"
 #include "core/router/roster.hpp"
@@ -39,6 +40,7 @@ void ConditionalRoutes::reconfigure(const NetworkView* host, Instant now) {
     conditions_ = std::make_unique<LearnedConditions>(Selection{parts_.rib.table()}, config);
     parts_.rib.add_observer(*conditions_);
   }
+  if (!conditions_) first_tables_.reset();
   aggregates_.clear();
   for (const Origination& table : config->originations) {
     for (const auto& [prefix, attributes] : table.prefixes) {
@@ -54,6 +56,25 @@ void ConditionalRoutes::follow_host(const NetworkView& host, Instant now) {
   judge(now);
 }
 
+void ConditionalRoutes::await_first_tables(const Router& router, Instant now) {
+  const auto stands_by = [](const Origination& table) { return !table.unless_learned.empty(); };
+  if (std::ranges::none_of(parts_.settings.config->originations, stands_by)) return;
+  first_tables_ = std::make_unique<FirstTables>(router, now);
+  first_tables_due_ = now + FirstTables::longest_wait;
+  lacked_tables_ = true;
+  judge(now);
+}
+
+void ConditionalRoutes::follow_first_tables(Instant now) {
+  first_tables_->look(now);
+  if (now >= first_tables_due_ || !first_tables_->are_awaited()) first_tables_.reset();
+}
+
+// Until a router has its neighbors' tables, a missing route means nothing.
+bool ConditionalRoutes::lacks_tables() const {
+  return first_tables_ || parts_.rib.exporter().defers_announcements();
+}
+
 bool ConditionalRoutes::has_news() const { return conditions_ && conditions_->has_news(); }
 
 Instant ConditionalRoutes::next_run(Instant now) const {
@@ -63,9 +84,9 @@ Instant ConditionalRoutes::next_run(Instant now) const {
 
 void ConditionalRoutes::advance(Instant now) {
   parts_.rib.decide();
-  const bool defers = parts_.rib.exporter().defers_announcements();
+  if (first_tables_) follow_first_tables(now);
   bool is_outdated = conditions_ && conditions_->catch_up();
-  is_outdated |= conditions_ && std::exchange(was_deferring_, defers) != defers;
+  is_outdated |= conditions_ && std::exchange(lacked_tables_, lacks_tables()) != lacks_tables();
   is_outdated |= std::erase_if(pauses_, [&](const auto& one) { return one.second <= now; }) != 0;
   end_leaves(now);
   if (is_outdated) {
@@ -123,11 +144,10 @@ void ConditionalRoutes::judge(Instant now) {
 
 bool ConditionalRoutes::holds_back(std::size_t table, Instant now) {
   // Two routers that each give way to the other's route would otherwise come and go in step.
-  if (announcing_.contains(table) && conditions_->is_contested(table))
+  if (announcing_.contains(table) && conditions_->witness_against(table))
     pauses_[table] = now + Milliseconds{random_() % longest_pause.count()};
-  // Until a restarted router has its neighbors' tables, a missing route means nothing.
-  const bool is_too_early = parts_.rib.exporter().defers_announcements() &&
-                            !parts_.settings.config->originations[table].unless_learned.empty();
+  const bool is_too_early =
+      lacks_tables() && !parts_.settings.config->originations[table].unless_learned.empty();
   return !conditions_->holds(table) || host_->without_witness.contains(table) ||
          pauses_.contains(table) || is_too_early;
 }
@@ -218,6 +238,9 @@ std::vector<std::string> ConditionalRoutes::unmet_conditions(const Prefix& prefi
     if (const auto witness = conditions_->witness_against(table)) {
       reasons.push_back(fmt::format("the learned route for {} is in unless_learned ({})",
                                     to_string(*witness), rule.location));
+    } else if (!rule.unless_learned.empty() && lacks_tables()) {
+      reasons.push_back(
+          fmt::format("unless_learned waits for the neighbors' first tables ({})", rule.location));
     }
   }
   return reasons;

@@ -7,10 +7,12 @@
 
 namespace kestrel {
 
+class FirstTables;
 class LearnedConditions;
 class Neighbor;
 class NetworkView;
 class Roster;
+class Router;
 struct HostFindings;
 struct RouterParts;
 
@@ -31,6 +33,8 @@ class ConditionalRoutes {
   // Call once the router's settings are the new ones. `host` may be null.
   void reconfigure(const NetworkView* host, Instant now);
   void follow_host(const NetworkView& host, Instant now);
+  // Call after a start that is neither graceful nor an upgrade.
+  void await_first_tables(const Router& router, Instant now);
   // Call before the table's turn.
   void run(Instant now) {
     if (conditions_ || !leaving_.empty()) advance(now);
@@ -42,7 +46,7 @@ class ConditionalRoutes {
   [[nodiscard]] bool is_settled() const { return !is_about_to_change() && !needs_review_; }
   [[nodiscard]] bool has_leaving_routes() const { return !leaving_.empty(); }
   [[nodiscard]] bool is_about_to_change() const {
-    return has_news() || !leaving_.empty() || !pauses_.empty();
+    return has_news() || !leaving_.empty() || !pauses_.empty() || first_tables_;
   }
   // For a handover: the aggregates whose specifics each neighbor lacks. Update their profiles after
   // a change.
@@ -54,6 +58,8 @@ class ConditionalRoutes {
   void advance(Instant now);
   void judge(Instant now);
   [[nodiscard]] bool holds_back(std::size_t table, Instant now);
+  [[nodiscard]] bool lacks_tables() const;
+  void follow_first_tables(Instant now);
   void end_leaves(Instant now);
   [[nodiscard]] std::vector<Prefix> standing_aggregates() const;
   void review_hiding(Instant now);
@@ -72,7 +78,9 @@ class ConditionalRoutes {
   std::map<Slot, std::set<Prefix>> hidden_;  // the aggregates whose specifics a neighbor lacks
   std::set<std::size_t> announcing_;         // tables
   std::map<std::size_t, Instant> pauses_;    // of tables that gave way to another router's
-  bool was_deferring_ = false;
+  std::unique_ptr<FirstTables> first_tables_;  // while they are awaited
+  Instant first_tables_due_;
+  bool lacked_tables_ = false;
   bool needs_review_ = false;
   bool owes_look_ = false;
   Instant next_review_;

@@ -42,6 +42,16 @@ bool FirstTables::is_table_incomplete() {
          router_.rib().is_revising() || router_.originator().is_busy();
 }
 
+bool FirstTables::are_awaited() {
+  const bool may_connect = waited_ < time_to_connect;
+  bool waits = is_table_incomplete() || (may_connect && has_open_range());
+  for (const auto& neighbor : router_.neighbors()) {
+    if (!neighbor->session().is_enabled()) continue;
+    waits |= neighbor->is_established() ? is_sending(*neighbor) : may_connect;
+  }
+  return waits;
+}
+
 bool FirstTables::has_open_range() const {
   return std::ranges::any_of(router_.config().neighbors, [](const NeighborConfig& entry) {
     return entry.range && entry.enabled;

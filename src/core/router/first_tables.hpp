@@ -16,6 +16,8 @@ class FirstTables {
   static constexpr Duration check_interval = Milliseconds{20};
   // Two of Kestrel's redials. A neighbor that takes longer is probably down.
   static constexpr Duration time_to_connect = Seconds{4};
+  // After a start that is not graceful. It is half of what promise 3 allows.
+  static constexpr Duration longest_wait = Seconds{30};
 
   FirstTables(const Router& router, Instant now) : router_{router}, last_look_{now} {}
 
@@ -27,9 +29,12 @@ class FirstTables {
   bool is_sending(const Neighbor& neighbor);
   // Our own routes, or routes that have arrived, are not yet in the table as they will be.
   bool is_table_incomplete();
-  [[nodiscard]] bool has_open_range() const;
+  // After a start that is not graceful: that is so, or a neighbor is sending or may yet connect.
+  bool are_awaited();
 
  private:
+  [[nodiscard]] bool has_open_range() const;
+
   struct Progress {
     std::uint64_t messages = 0;
     Duration patience_ends{};  // by waited()

@@ -203,10 +203,6 @@ std::optional<Prefix> LearnedConditions::witness_against(std::size_t table) cons
   return example_of(watches_[2 * table + 1]);
 }
 
-bool LearnedConditions::is_contested(std::size_t table) const {
-  return watches_[2 * table + 1].plain.empty() && witness_against(table);
-}
-
 bool LearnedConditions::holds(std::size_t table) const {
   const Origination& rule = config_->originations[table];
   return rule.follows_learned_routes() && (rule.while_learned.empty() || witness_for(table)) &&

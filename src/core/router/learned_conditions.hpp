@@ -24,8 +24,6 @@ class LearnedConditions final : public TableObserver {
   // These take a table's index in the configuration. A witness is a learned prefix in its ranges.
   [[nodiscard]] std::optional<Prefix> witness_for(std::size_t table) const;
   [[nodiscard]] std::optional<Prefix> witness_against(std::size_t table) const;
-  // Only conditional routes speak against it.
-  [[nodiscard]] bool is_contested(std::size_t table) const;
   [[nodiscard]] bool holds(std::size_t table) const;
   // Leaves a prefix that is among `routes` already as it is.
   void add_routes(std::size_t table, LiveRouteMap& routes) const;

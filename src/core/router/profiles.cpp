@@ -57,6 +57,12 @@ std::optional<Address> other_family_address(const Link& link) {
   return link.local.address.family() == Family::ipv4 ? link.ipv6 : link.ipv4;
 }
 
+bool faces_internet(const NeighborConfig& neighbor) {
+  const Relationship relationship = neighbor.session.relationship;
+  return neighbor.has_internet_baseline && relationship != Relationship::internal &&
+         relationship != Relationship::sibling;
+}
+
 // RFC 8950.
 bool has_extended_next_hop(const Agreement& agreement) {
   return agreement.ours.extended_next_hop && agreement.theirs.extended_next_hop;
@@ -111,6 +117,7 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
           .server = server,
           .next_hops = neighbor.next_hops,
           .only_next_hops = only_next_hops(*router.config, neighbor, link),
+          .faces_internet = faces_internet(neighbor),
           .resolves_next_hop = server ? nullptr : router.resolves_next_hop,
           .discards_next_hop = router.discards_next_hop,
           .guarded = router.guarded_prefixes ? router.guarded_prefixes(slot) : nullptr};
@@ -133,6 +140,7 @@ ExportProfile make_export_profile(const RouterSettings& router, const NeighborCo
       .default_needs_provider = neighbor.default_route == DefaultRoute::while_provider,
       .takes_blackholes = neighbor.blackhole && !neighbor.may_ask_to_discard(),
       .remove_private_as = neighbor.remove_private_as,
+      .faces_internet = faces_internet(neighbor),
       .takes_own_as = neighbor.shared_as || neighbor.replace_as,
       .replaced_as = neighbor.replace_as ? std::optional{asn} : std::nullopt,
       .neighbor_id = agreement.theirs.id,
@@ -170,6 +178,7 @@ bool judge_alike(const ImportProfile& one, const ImportProfile& other) {
                       of.draining,
                       of.linger,
                       of.is_quarantined,
+                      of.faces_internet,
                       of.takes_blackholes,
                       of.may_pass_foreign_tags,
                       of.may_send_default_route,

@@ -15,10 +15,9 @@ class WarmUp {
   Instant advance(Instant now);
 
  private:
-  const Router& router_;
   KernelTable& kernel_;
   Instant started_;
-  FirstTables tables_{router_, started_};
+  FirstTables tables_;
 };
 
 }  // namespace kestrel

@@ -70,6 +70,8 @@ KernelLink::KernelLink(EventLoop& loop, Router& router, NetworkView& view, LinkL
     warm_up_.emplace(router, *table_, Clock::now());
     warm_up_timer_.set(Clock::now());
   }
+  if (!handover && !router.is_recovering())
+    router.conditional_routes().await_first_tables(router, Clock::now());
   router.add_observer(*this);
   configure(router.config());
   if (table_ != nullptr) table_->follow_source_addresses();

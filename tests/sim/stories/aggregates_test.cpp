@@ -177,6 +177,39 @@ TEST(RestartedAggregate, AStandbyWaitsForTheTablesAndNoSpecificShows) {
   EXPECT_TRUE(heard.routes().contains(prefix_of(block)));
 }
 
+TEST(StartedStandby, WaitsForTheFirstTablesButNotForEver) {
+  for (const bool has_primary : {true, false}) {
+    ScriptedRouter host{border_config(unless_learned(spare, spare))};
+    host.router.conditional_routes().await_first_tables(host.router, host.now);
+    const ConnectionId provider = host.establish(1);
+    host.advance(Seconds{3});
+    EXPECT_FALSE(host.router.selection().find(prefix_of(spare)));
+    EXPECT_FALSE(host.router.is_settled());
+
+    if (has_primary) host.announce(host.establish(0), prefix_of(spare), from_the_customer());
+    host.advance(Seconds{3});
+    HeardRoutes heard{terms};
+    host.take_sent(provider, [&](const Message& message) {
+      if (message.type == MessageType::update) heard.read_update(message.body);
+      for (const auto& [prefix, route] : heard.routes())
+        EXPECT_EQ(route.path.size(), has_primary ? 2 : 1);
+    });
+    EXPECT_TRUE(heard.routes().contains(prefix_of(spare)));
+    EXPECT_TRUE(host.router.is_settled());
+  }
+}
+
+TEST_F(Conditions, StandbysSettleThoughTheirMarksAreRemoved) {
+  const unsigned one = net.add(100, unless_learned(spare, spare));
+  const unsigned other = net.add(200, unless_learned(spare, spare));
+  const auto* keys = "relationship = 'peer'\nimport = [{remove_communities = '*:*:*'}]";
+  net.connect(one, keys, other, keys);
+  net.start();
+  net.advance(Seconds{10});
+  EXPECT_TRUE(is_quiet(one));
+  EXPECT_NE(originates(one, spare), originates(other, spare));
+}
+
 TEST(LostAggregate, AStuckReaderKeepsNoAggregateAlive) {
   ScriptedRouter host{border_config(while_learned(block, beacon) + "hide_specifics = true\n")};
   const ConnectionId customer = host.establish(0);
