@@ -15,9 +15,9 @@ class Origins {
   void announce_all(RouterIndex router) { originate(router, first_prefix_, layout_.prefixes); }
   // Gives other communities to one prefix in `odds`.
   void retag(RouterIndex router, unsigned odds);
-  // Announces, withdraws, or gives other communities.
   // Gives the router other aggregates.
   void aggregate(RouterIndex router);
+  // Announces, withdraws, or gives other communities.
   void churn(RouterIndex router);
   // Gives up all its prefixes for ones that nobody has seen.
   // Both may then cut the same catalogs.

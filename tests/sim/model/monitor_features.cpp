@@ -16,7 +16,8 @@ void Monitor::check_kernel(const Prefix& prefix, const std::optional<Route>& rou
     right = route->discards ? "blackhole" : gateway_of(route->attributes.next_hop);
   }
   const std::string actual = kernel_->model().forwarding(prefix);
-  if (actual == right || (route && route->from == nullptr && has_met_a_cover_of(prefix))) return;
+  if (actual == right) return;
+  if (actual == "none" && right == "unreachable" && has_met_a_cover_of(prefix)) return;
   // An equal route will do until the kernel has them all.
   if (const auto choice = router_.selection().find(prefix); choice && kernels_multipath_ > 1) {
     for (const kestrel::Route member : choice->ecmp_set(kernels_multipath_)) {
