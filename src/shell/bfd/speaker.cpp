@@ -14,6 +14,9 @@ constexpr Seconds farewell_time{3};
 // A packet that went missing in our upgrade may be the one in which the neighbor excused its own.
 constexpr Seconds longest_excuse{3};
 
+// With any more, a neighbor at the quick pace would miss our packets.
+constexpr Duration longest_lateness = 2 * quick_bfd_interval;
+
 bool sent_by(const Envelope& envelope, const Peer& peer) {
   return envelope.source.address == peer.address &&
          (peer.port == 0 || envelope.source.port == peer.port) &&
@@ -129,13 +132,16 @@ void Speaker::restart(std::string_view name, Instant now) {
 
 void Speaker::report_all() {
   for (const Entry& entry : entries_) {
-    if (entry.forget_at != never) continue;
-    report_({.name = entry.peer.name,
-             .state = entry.session.state(),
-             .heartbeat = entry.reported,
-             .silent_since = entry.reported_silence,
-             .times = entry.reported_times});
+    if (entry.forget_at == never) report_(last_report(entry));
   }
+}
+
+Change Speaker::last_report(const Entry& entry) {
+  return {.name = entry.peer.name,
+          .state = entry.session.state(),
+          .heartbeat = entry.reported,
+          .silent_since = entry.reported_silence,
+          .times = entry.reported_times};
 }
 
 bool Speaker::is_any_up() const {
@@ -174,8 +180,12 @@ void Speaker::watch(std::string_view name) {
 void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant arrival) {
   const std::optional<Packet> packet = Packet::decode(bytes);
   Entry* entry = packet ? find(envelope, *packet) : nullptr;
-  if (entry == nullptr || !entry->is_running() || !is_at_own_port(envelope, entry->peer)) return;
+  if (entry == nullptr || !is_at_own_port(envelope, entry->peer)) return;
   if ((envelope.single_hop || entry->peer.ttl_security) && envelope.ttl != full_ttl) return;
+  if (!entry->is_running()) {
+    note_first_packet(*entry, arrival);
+    return;
+  }
   const State before = entry->session.state();
   // Makes differ on which sessions are multihop, so do as the neighbor does. But no packet from
   // afar touches a running single-hop session (RFC 5881 §5).
@@ -186,11 +196,20 @@ void Speaker::receive(const Envelope& envelope, Bytes bytes, Instant arrival) {
       packet->state == State::down)
     return;
   if (before != State::up) {
-    entry->first_heard = std::min(entry->first_heard, arrival);
+    note_first_packet(*entry, arrival);
     if (!entry->is_hailed && arrival < entry->first_heard + entry->peer.head_start_of_bgp) return;
   }
   entry->session.receive(*packet, arrival);
   report_change(*entry, before, arrival);
+}
+
+void Speaker::note_first_packet(Entry& entry, Instant arrival) {
+  const bool is_first = entry.first_heard == never;
+  entry.first_heard = std::min(entry.first_heard, arrival);
+  if (!is_first || entry.is_hailed || entry.forget_at != never) return;
+  Change change = last_report(entry);
+  change.is_first_packet = true;
+  report_(change);
 }
 
 Instant Speaker::advance(Instant now) {
@@ -198,8 +217,10 @@ Instant Speaker::advance(Instant now) {
     index_entries();
   }
   const bool is_time_to_send = now >= next_transmission();
+  const bool has_stalled = now - longest_lateness > next_advance_;
   Instant next_check = never;
   for (Entry& entry : entries_) {
+    if (has_stalled) entry.session.note_stall(now);
     const State before = entry.session.state();
     entry.session.check_silence(now, entry.peer.is_optional ? ports_ours_at_ : never);
     // The neighbor may no longer be where it was when we took up its kind of session.
@@ -210,7 +231,9 @@ Instant Speaker::advance(Instant now) {
     report_change(entry, before, now);
     next_check = std::min(next_check, entry.session.next_silence_check());
   }
-  return std::min(next_check, next_transmission());
+  const Instant next = std::min(next_check, next_transmission());
+  next_advance_ = std::max(next, now);
+  return next;
 }
 
 Instant Speaker::next_transmission() const {
@@ -259,6 +282,7 @@ std::uint32_t Speaker::discriminator_for(const Peer& peer) {
 void Speaker::transmit(Entry& entry, Instant now) {
   if (!entry.is_running()) return;
   entry.session.set_resting(is_resting_ && entry.peer.is_optional);
+  entry.session.allow_quick(has_time_to_spare_ && entry.peer.may_be_quick);
   while (const std::optional<Packet> packet = entry.session.poll_transmit(now)) {
     send_(entry.peer, entry.destination_port(), *packet);
     jitter_ = std::uniform_real_distribution{0.7, 1.0}(random_);  // late, for fewer packets

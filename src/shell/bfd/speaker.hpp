@@ -30,6 +30,7 @@ struct Peer {
   Timing timing;
   // Nobody asked for it. It is silent unless its BGP session is up, and yields its ports to others.
   bool is_optional = false;
+  bool may_be_quick = false;  // see Session::allow_quick()
   // The neighbor would end BGP if we stopped, so it keeps its own packets beside another daemon.
   bool must_stay = false;
   // How long its packets go unanswered while BGP is not up, so that BGP comes up first if it can.
@@ -82,6 +83,7 @@ struct Change {
   Heartbeat heartbeat = Heartbeat::absent;
   Instant silent_since = never;
   BfdTimes times{};
+  bool is_first_packet = false;  // of the neighbor's, since BGP ended
 
   // Whether it must end a BGP session that began at `since`.
   [[nodiscard]] bool ends_session(Instant since) const;
@@ -108,6 +110,8 @@ class Speaker {
   void report_all();
   // While set, the sessions that nobody asked for run slowly.
   void set_resting(bool is_resting) { is_resting_ = is_resting; }
+  // Only while set do sessions run quickly.
+  void set_time_to_spare(bool has_some) { has_time_to_spare_ = has_some; }
   // When no other daemon was last seen on the ports that optional peers yield.
   void set_ports_ours_at(Instant when) { ports_ours_at_ = when; }
   [[nodiscard]] bool is_any_up() const;
@@ -160,6 +164,8 @@ class Speaker {
   std::uint32_t discriminator_for(const Peer& peer);
   void transmit(Entry& entry, Instant now);
   void report_change(Entry& entry, State before, Instant now);
+  void note_first_packet(Entry& entry, Instant arrival);
+  static Change last_report(const Entry& entry);
 
   std::minstd_rand random_;
   Send send_;
@@ -168,7 +174,9 @@ class Speaker {
   boost::unordered_flat_map<std::uint32_t, std::size_t> by_discriminator_;
   Instant ports_ours_at_ = never;
   double jitter_ = 0;
+  Instant next_advance_ = never;
   bool is_resting_ = false;
+  bool has_time_to_spare_ = false;
 };
 
 }  // namespace kestrel::bfd
