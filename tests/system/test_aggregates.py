@@ -147,7 +147,7 @@ def test_marks_do_not_cross_the_internet_baseline(network: Network) -> None:
     our_mark = wire.u32(4294967294) + wire.u32(kestrel.asn) + socket.inet_aton(kestrel.id)
     provider.announce(beacon, more={wire.LARGE_COMMUNITIES: our_mark})
     assert wire.LARGE_COMMUNITIES not in provider.wait_route(prefix).attributes
-    assert our_mark in colleague.wait_route(prefix).value(wire.LARGE_COMMUNITIES)
+    assert our_mark in colleague.wait_route(prefix).attributes[wire.LARGE_COMMUNITIES].value
     assert wire.LARGE_COMMUNITIES not in colleague.wait_route(beacon).attributes
 
 
