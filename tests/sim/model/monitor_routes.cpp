@@ -149,7 +149,9 @@ void Monitor::note_announcement(const LiveSession& session, const Prefix& prefix
                      describe(attributes.get()), session.plan->who.index, describe(route)));
     return;
   }
-  if (!route->is_served()) check_kernel(prefix, route);
+  // An own route that is left to a wider one does not wait for the last kernel route's removal.
+  if (!route->is_served() && !(route->from == nullptr && has_met_a_cover_of(prefix)))
+    check_kernel(prefix, route);
   if (route->is_served() && route != installed(prefix)) ++tally_.second_choices;
   if (route->is_request) ++tally_.blackholes;
   Transcript::Told& told = session.socket->out.transcript.told[prefix];
