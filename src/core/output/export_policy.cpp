@@ -102,6 +102,8 @@ bool ExportProfile::encodes_like(const ExportProfile& other) const {
                       of.replaced_as,
                       of.removes_meds,
                       of.draining,
+                      of.forwards.ipv4,
+                      of.forwards.ipv6,
                       of.asks_to_linger,
                       of.four_byte_as,
                       of.extended_next_hop,
@@ -175,7 +177,12 @@ Verdict ExportedRoute::rewrite(const Table& table, OfferId offer, Family family,
   if (route.assessment().is_generated && profile.relationship != internal)
     std::erase(attributes_.large_communities, generated_tag(profile.own_asn));
   if (was_request) mark_request(attributes_, route, profile.relationship == internal);
-  return finish_next_hop(verdict, family, profile);
+  const Verdict last = finish_next_hop(verdict, family, profile);
+  if (!profile.forwards[family] && last.accepted && !keeps_next_hop_ &&
+      profile.relationship != collector && is_transit(route.assessment())) [[unlikely]] {
+    return {false, not_forwarding};
+  }
+  return last;
 }
 
 inline Verdict ExportedRoute::finish_next_hop(Verdict verdict, Family family,

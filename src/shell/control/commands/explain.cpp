@@ -130,6 +130,8 @@ std::string reason_for(const Router& router, const Entry& entry, Route route) {
     outcome += from->is_stale(route.slot(), entry.id())
                    ? " (stale: the neighbor is restarting)"
                    : " (the neighbor has restarted, and is still sending its table)";
+  } else if (from != nullptr && from->is_poor()) {
+    outcome += fmt::format(" (the link is poor: {})", from->quality().reason());
   }
   return rule.description.empty() ? outcome
                                   : fmt::format("{}; accepted by {}", outcome, rule.description);
@@ -232,7 +234,7 @@ std::string list_exports(const Router& router, const Entry& entry, bool json) {
     const Slot slot = neighbor->slot();
     const PathSender* sender = router.path_sender(slot);
     const bool is_sent = sender != nullptr
-                             ? sender->held().has_any(entry.id())
+                             ? sender->holds(entry.id())
                              : neighbor->is_established() && entry.is_advertised_to(slot);
     records.push_back({{"kind", "export"},
                        {"prefix", to_string(prefix_of(router, entry))},
