@@ -156,7 +156,9 @@ A router that holds a backup from an old provider asks about it. The question ca
 | --- | --- |
 | none | 2.4, 3.7, 4.2 |
 | a hold on a backup from above does not delay "done" to providers and peers | 0.7, 2.5, 2.5 |
-| and no route stays in a wave | MIXED |
+| and no route stays in a wave | 0.7, 0.7, 2.5, 3.5 |
+
+So **it is not mended.** The first change ends one such cycle, which a story shows. The second has no test, and these runs show no gain from it. The remaining cycle was not traced.
 
 ### The partition's extra prefixes
 
