@@ -59,7 +59,7 @@ Real daemons ran the filtering chain of 200, with `--members 64 --seed 58`, on o
 | partition | **26 → 33–37** | **2.6 → 4.0–4.1** | **1.75 → 2.5** | 74–76 → 16–22 |
 | heal | 50–51 → 29–39 | 9.0 → 4.8–6.2 | 3.8 → 2.4–2.9 | |
 
-Both runs without the order had two late withdrawals. The four with it had none, and no reset or withdrawal of last resort.
+Both runs without the order had two late withdrawals. The four with it had none, and no reset or withdrawal of last resort. Nor had two of 733f11cf, whose partitions took 28 and 36 s.
 
 ## With reports
 
