@@ -133,7 +133,7 @@ The price is that a crowded mesh with 10 ms links is unordered for its first 2 s
 
 ### Reports
 
-With [the patch](experiments/progress-reports.patch), a router that waits tells those who wait for it, twice a second, that routes are still moving. That restores their patience.
+With [the patch](experiments/progress-reports.patch), which applies to f4d7f955, a router that waits tells those who wait for it, twice a second, that routes are still moving. That restores their patience.
 
 | rule | cold start | partition | heal | waits given up |
 | --- | --- | --- | --- | --- |
