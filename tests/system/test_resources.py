@@ -12,9 +12,10 @@ from pathlib import Path
 import pytest
 
 from harness import tables, wire
+from harness.control_groups import in_a_control_group, in_a_version_1_group
 from harness.kestrel import Kestrel
 from harness.long_line import LongLine
-from harness.network import Command, Network, small_pages
+from harness.network import Network, small_pages
 from harness.paths import REPOSITORY, SANITIZED
 from harness.peers import Bird
 from harness.speaker import BGP_PORT, Connection, Speaker, start_with
@@ -143,25 +144,10 @@ def test_memory_is_given_back_after_routes_leave(network: Network, full_size: bo
     print(f"KiB: {empty} empty, {full} full, {kestrel.memory_kib()} afterwards")
 
 
-def in_a_control_group(most: int, file: str = "memory.max") -> Command:
-    """Only the group's file is real: no limit is enforced."""
-    return ["unshare", "--mount", "sh", "-c", "mount -t tmpfs groups /sys/fs/cgroup && "
-            f'echo {most} > /sys/fs/cgroup/{file} && exec "$@"', "sh"]
-
-
-def in_a_version_1_group(most: int) -> Command:
-    """Likewise. The limit is on the group above ours."""
-    top = "/sys/fs/cgroup"
-    return ["unshare", "--mount", "sh", "-c",
-            f"mount -t tmpfs groups {top} && mkdir -p {top}/memory/a/b && "
-            f"echo {most} > {top}/memory/a/memory.limit_in_bytes && "
-            f"printf '5:cpu:/\\n4:memory:/a/b\\n0::/\\n' > {top}/ours && "
-            f'mount --bind {top}/ours /proc/$$/cgroup && exec "$@"', "sh"]
-
-
 LIMIT = 96 * MIB
 LIMITS = {"data": ["prlimit", f"--data={LIMIT}"], "address-space": ["prlimit", f"--as={3 * LIMIT}"],
-          "control-group": in_a_control_group(LIMIT), "version-1": in_a_version_1_group(LIMIT),
+          "control-group": in_a_control_group(LIMIT),
+          "version-1": in_a_version_1_group("memory", limit_in_bytes=LIMIT),
           "throttled-group": in_a_control_group(LIMIT, "memory.high")}
 
 

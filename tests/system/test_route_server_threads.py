@@ -3,6 +3,7 @@
 import os
 
 from harness import tables
+from harness.control_groups import WITHOUT_A_QUOTA
 from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker, start_with
@@ -18,7 +19,7 @@ def test_many_clients_get_the_right_routes_through_churn_losses_and_reloads(
     members = [Speaker(network, 65000 + number).attach(server, "route-server-client")
                for number in range(72)]  # more than one bank
     first, second, *readers = members
-    start_with(server, *members)
+    start_with(server, *members, wrapper=WITHOUT_A_QUOTA)
 
     def expect(sender: Speaker, version: int) -> None:
         routes = {tables.prefix(index): (sender.asn, 100_000 + index // 20 * 20, version)

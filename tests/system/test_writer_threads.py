@@ -2,10 +2,13 @@
 
 import os
 
+import pytest
+
 from harness import tables, wire
+from harness.control_groups import WITHOUT_A_QUOTA, in_a_control_group, in_a_version_1_group
 from harness.crowd import Crowd
 from harness.kestrel import Kestrel
-from harness.network import Network
+from harness.network import Command, Network
 from harness.speaker import Speaker, start_with
 from harness.threads import threads_named
 from harness.waiting import wait_equal
@@ -32,7 +35,7 @@ def test_each_customer_gets_its_own_tag_beside_a_stalled_one_and_through_an_upgr
             crowd.add("customer", export=tagging(kestrel, tag))
     stalled = readers[1]
     stalled.receive_buffer = 4096
-    start_with(kestrel, first, second, *readers)
+    start_with(kestrel, first, second, *readers, wrapper=WITHOUT_A_QUOTA)
     crowd.connect(range(len(crowd.members)))
     wait_equal(lambda: {one["state"] for one in kestrel.query("show", "neighbors")},
                {"established"})
@@ -62,15 +65,30 @@ def test_each_customer_gets_its_own_tag_beside_a_stalled_one_and_through_an_upgr
     kestrel.assert_never_reset(*readers)
 
 
-def test_a_router_with_few_neighbors_starts_no_writer(network: Network) -> None:
+def writers_after_a_table(network: Network, customers: int, wrapper: Command) -> int:
     kestrel = Kestrel(network, hold_time=90)
     crowd = Crowd(network, kestrel)
-    for _ in range(20):
+    for _ in range(customers):
         crowd.add("customer")
     provider = Speaker(network, 65001).attach(kestrel, "provider")
-    start_with(kestrel, provider)
-    crowd.connect(range(len(crowd.members)))
+    start_with(kestrel, provider, wrapper=wrapper)
+    crowd.connect(range(customers))
+    wait_equal(lambda: {one["state"] for one in kestrel.query("show", "neighbors")},
+               {"established"})
     provider.send(tables.announcements(provider, range(SIZE), per_set=1))
     wait_equal(lambda: sum(one["advertised"] for one in kestrel.query("show", "neighbors")),
-               20 * SIZE)
-    assert not threads_named(kestrel.process.pid, "writer")
+               customers * SIZE)
+    return len(threads_named(kestrel.process.pid, "writer"))
+
+
+def test_a_router_with_few_neighbors_starts_no_writer(network: Network) -> None:
+    assert writers_after_a_table(network, 20, WITHOUT_A_QUOTA) == 0
+
+
+QUOTAS = {"version-2": in_a_control_group("150000 100000", "cpu.max"),
+          "version-1": in_a_version_1_group("cpu", cfs_quota_us=50_000, cfs_period_us=100_000)}
+
+
+@pytest.mark.parametrize("kind", QUOTAS)
+def test_a_quota_of_less_than_two_processors_allows_no_writer(network: Network, kind: str) -> None:
+    assert writers_after_a_table(network, 40, QUOTAS[kind]) == 0

@@ -13,12 +13,12 @@
 #include <filesystem>
 #include <fstream>
 #include <limits>
-#include <map>
 #include <new>
 #include <optional>
 #include <utility>
 
 #include "core/base/file_descriptor.hpp"
+#include "shell/io/control_group.hpp"
 #include "shell/io/last_reserve.hpp"
 
 namespace kestrel {
@@ -62,33 +62,19 @@ std::int64_t resource_limit(__rlimit_resource resource) {
   return static_cast<std::int64_t>(std::min<rlim_t>(limit.rlim_cur, unlimited));
 }
 
-// The least that the file of that name says, in a control group and those above it.
-std::int64_t group_limit(std::filesystem::path folder, const std::filesystem::path& group,
-                         std::string_view file) {
-  std::int64_t least = unlimited;
-  for (const auto& part : group) {
-    folder /= part.relative_path();
-    if (std::int64_t most = 0; std::ifstream{folder / file} >> most) least = std::min(least, most);
-  }
-  return least;
-}
-
 // The machine's memory, or the limit of our control group, of version 2 or 1. Above
 // memory.high the kernel stalls the whole process, which costs every session.
 std::int64_t physical_limit() {
   std::int64_t least = sysconf(_SC_PHYS_PAGES) * getpagesize();
-  std::ifstream file{"/proc/self/cgroup"};
-  if (!file) return std::min(least, most_resident.load());  // descriptors have run out
-  std::map<std::string, std::string> groups;                // by controllers
-  for (std::string id, controllers;
-       std::getline(file, id, ':') && std::getline(file, controllers, ':');) {
-    std::getline(file, groups[controllers]);
+  const auto folders = control_group_folders("memory");
+  if (folders.empty()) return std::min(least, most_resident.load());
+  for (const std::filesystem::path& folder : folders) {
+    for (const char* file : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
+      if (std::int64_t most = 0; std::ifstream{folder / file} >> most)
+        least = std::min(least, most);
+    }
   }
-  file.close();
-  return std::min(
-      {least, group_limit("/sys/fs/cgroup", groups[""], "memory.max"),
-       group_limit("/sys/fs/cgroup", groups[""], "memory.high"),
-       group_limit("/sys/fs/cgroup/memory", groups["memory"], "memory.limit_in_bytes")});
+  return least;
 }
 
 // Without room under the limit, the heap may still have enough to spare. Only trying tells.

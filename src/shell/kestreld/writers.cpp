@@ -1,8 +1,8 @@
 #include "shell/kestreld/writers.hpp"
 
 #include <pthread.h>
-#include <sched.h>
 
+#include "shell/io/control_group.hpp"
 #include "shell/io/memory.hpp"
 
 namespace kestrel {
@@ -11,11 +11,6 @@ namespace {
 constexpr int most_threads = 8;  // with the main one, which cannot feed more
 constexpr std::int64_t least_memory_for_a_thread = 128 << 20;
 constexpr std::size_t jobs_worth_a_thread = 4;
-
-int usable_processors() {
-  cpu_set_t processors;
-  return sched_getaffinity(0, sizeof(processors), &processors) == 0 ? CPU_COUNT(&processors) : 1;
-}
 
 }  // namespace
 

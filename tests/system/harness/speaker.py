@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 
 from . import wire
 from .kestrel import Kestrel
-from .network import Host, Network
+from .network import Command, Host, Network
 from .router import AsPath, Router, ip_version
 from .waiting import PATIENCE, wait_for
 
@@ -254,9 +254,9 @@ class Speaker(Router):
         return wait_for(lambda: self.session.notification, f"a NOTIFICATION at {self.address}")
 
 
-def start_with(kestrel: Kestrel, *speakers: Speaker) -> None:
+def start_with(kestrel: Kestrel, *speakers: Speaker, wrapper: Command = ()) -> None:
     """Starts the daemon, and brings up the sessions of speakers that are attached to it."""
-    kestrel.start()
+    kestrel.start(wrapper)
     for speaker in speakers:
         speaker.connect(kestrel)
     kestrel.wait_established(*speakers)
