@@ -485,6 +485,27 @@ TEST(TablesThatPourIn, ReachManyCustomersLittleMoreThanOnce) {
   EXPECT_LT(customer.history().sent.prefixes, 2.15 * table_size);
 }
 
+// One provider replaces its routes faster than they can be sent, and another has new ones.
+TEST(TablesThatPourIn, LeaveNewRoutesOneTurnInEight) {
+  constexpr std::uint32_t churning = 6000;
+  constexpr std::uint32_t added = 20'000;
+  MeteredRouter router{with_customers(own_rules(Kind::none, 128))};
+  router.announce(BusyRouter::preferred, 0, churning, 1);
+  router.steps_to_finish();
+  for (std::uint32_t lap = 0; lap < 60; ++lap)
+    router.announce(BusyRouter::preferred, 0, churning, 2 - lap % 2);
+  for (int turn = 0; turn < 16; ++turn) router.take_metered_turn();
+  router.announce(BusyRouter::backup, churning, added, 1);
+  const Neighbor& customer = *router.stage.router.neighbors().back();
+  int turns_with_new_routes = 0;
+  for (int turn = 0; turn < 64; ++turn) {
+    const std::size_t before = customer.advertised();
+    router.take_metered_turn();
+    turns_with_new_routes += customer.advertised() > before ? 1 : 0;
+  }
+  EXPECT_GE(turns_with_new_routes, 7);
+}
+
 // They call one after another, while the table is on its way to the others.
 TEST(LateCallers, JoinATransferThatIsUnderWay) {
   constexpr std::uint32_t table_size = 60'000;
