@@ -329,25 +329,30 @@ TEST(TablesThatPourIn, ReachManyCustomersLittleMoreThanOnce) {
   EXPECT_LT(customer.history().sent.prefixes, 2.15 * table_size);
 }
 
-// One provider replaces its routes faster than they can be sent, and another has new ones.
-TEST(TablesThatPourIn, LeaveNewRoutesOneTurnInEight) {
-  constexpr std::uint32_t churning = 6000;
-  constexpr std::uint32_t added = 20'000;
-  MeteredRouter router{with_customers(own_rules(Kind::none, 128))};
+// One provider keeps replacing its routes, and another has new ones that fill four rounds.
+int turns_for_new_routes(std::uint32_t customers, std::size_t bytes_in_a_read) {
+  constexpr std::uint32_t churning = 12'000;
+  constexpr std::uint32_t added = 4000;
+  MeteredRouter router{with_customers(own_rules(Kind::none, customers))};
+  const auto take_turn = [&] {
+    router.take_turn(5ms, bytes_in_a_read);
+    for (const ConnectionId line : router.lines) router.stage.line(line).sent.clear();
+  };
   router.announce(BusyRouter::preferred, 0, churning, 1);
   router.steps_to_finish();
-  for (std::uint32_t lap = 0; lap < 60; ++lap)
-    router.announce(BusyRouter::preferred, 0, churning, 2 - lap % 2);
-  for (int turn = 0; turn < 16; ++turn) router.take_metered_turn();
+  for (std::uint32_t lap = 0; lap < 100; ++lap)
+    router.announce(BusyRouter::preferred, 0, churning, 3 - lap % 2);
+  for (int turn = 0; turn < 8; ++turn) take_turn();
   router.announce(BusyRouter::backup, churning, added, 1);
   const Neighbor& customer = *router.stage.router.neighbors().back();
-  int turns_with_new_routes = 0;
-  for (int turn = 0; turn < 64; ++turn) {
-    const std::size_t before = customer.advertised();
-    router.take_metered_turn();
-    turns_with_new_routes += customer.advertised() > before ? 1 : 0;
-  }
-  EXPECT_GE(turns_with_new_routes, 7);
+  int turns = 0;
+  for (; customer.advertised() < churning + added; ++turns) take_turn();
+  return turns;
+}
+
+TEST(EndlessChurn, LeavesNewRoutesOneTurnInEight) {
+  EXPECT_LT(turns_for_new_routes(500, 192 << 10), 5 * 8);  // replacements are always left over
+  EXPECT_LT(turns_for_new_routes(300, 64 << 10), 5 * 8);   // they just fill each round
 }
 
 // They call one after another, while the table is on its way to the others.
