@@ -1,5 +1,6 @@
 #include "core/router/other_ways.hpp"
 
+#include "core/table/output_view.hpp"
 #include "core/table/route_labels.hpp"
 
 namespace kestrel {
@@ -30,11 +31,11 @@ bool has_detour(const Table& table, PrefixId id, PathEnds ours) {
   });
 }
 
-bool has_aggregate_with_detour(const Table& table, PrefixId id, PathEnds ours) {
+bool has_aggregate_that(const Table& table, PrefixId id, const auto& will_do) {
   const Prefix prefix = table.prefixes.prefix(id);
   for (unsigned length = 1; length < prefix.length(); ++length) {
     const PrefixId aggregate = table.prefixes.find({prefix.address(), length});
-    if (aggregate != PrefixIndex::absent && has_detour(table, aggregate, ours)) return true;
+    if (aggregate != PrefixIndex::absent && will_do(aggregate)) return true;
   }
   return false;
 }
@@ -56,13 +57,40 @@ bool has_other_way(const Table& table, Slot neighbor) {
     for (const PrefixGroup group : groups) {
       for (const unsigned place : SetBits{group.prefixes}) {
         const PrefixId id = prefix_id(group.page, place);
-        if (++checks > most_checks_for_other_ways ||
-            !has_aggregate_with_detour(table, id, path_ends(table, route, id)))
+        const PathEnds ours = path_ends(table, route, id);
+        const auto will_do = [&](PrefixId aggregate) { return has_detour(table, aggregate, ours); };
+        if (++checks > most_checks_for_other_ways || !has_aggregate_that(table, id, will_do))
           return false;
       }
     }
   }
   return found > 0;
+}
+
+bool is_all_sent_elsewhere(const Table& table, Slot provider, std::size_t sent,
+                           std::span<const Slot> others) {
+  const auto is_sent_elsewhere = [&](PrefixId id) {
+    return std::ranges::any_of(others, [&](Slot other) {
+      return table.output->is_advertised(table.rows.row_of(id), id, other);
+    });
+  };
+  std::size_t checks = 0;
+  std::size_t found = 0;
+  for (RowId row = 0; row < table.rows.end() && found < sent; ++row) {
+    if (table.rows.size_of(row) == 0) continue;
+    PrefixGroup room;
+    for (const PrefixGroup group : table.rows.members(row, room)) {
+      for (const unsigned place : SetBits{group.prefixes}) {
+        const PrefixId id = prefix_id(group.page, place);
+        if (!table.output->is_advertised(row, id, provider)) continue;
+        ++found;
+        if (!is_sent_elsewhere(id) && (++checks > most_checks_for_other_ways ||
+                                       !has_aggregate_that(table, id, is_sent_elsewhere)))
+          return false;
+      }
+    }
+  }
+  return found >= sent;
 }
 
 }  // namespace kestrel

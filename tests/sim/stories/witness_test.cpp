@@ -86,6 +86,40 @@ TEST_P(Witnessed, ASingleHomedCustomerKeepsItsRoutesAsLongAsEver) {
   EXPECT_THAT(net.path(upstream, prefix), ElementsAre(Asn{10}, Asn{30}));
 }
 
+TEST_P(Witnessed, SoDoesAPrefixThatTheOtherProviderIsNotSent) {
+  net.originate(shop, "203.0.113.0/24");
+  net.edit(shop, second).exports = {
+      {.within = Prefix::parse("203.0.113.0/24").value(), .reject = true}};
+  start();
+  net.cut_link(first, shop);
+  net.advance(850ms);
+  EXPECT_THAT(net.path(upstream, "203.0.113.0/24"), ElementsAre(Asn{10}, Asn{30}));
+}
+
+TEST_P(Witnessed, AnAggregateAtTheOtherProviderWillDo) {
+  net.originate(shop, "203.0.112.0/23");
+  net.originate(shop, "203.0.113.0/24");
+  net.edit(shop, second).exports = {
+      {.within = Prefix::parse("203.0.113.0/24").value(), .reject = true}};
+  start();
+  net.cut_link(first, shop);
+  net.advance(200ms);
+  EXPECT_FALSE(net.route(upstream, "203.0.113.0/24"));
+}
+
+TEST_P(Witnessed, AShortBlipSendsNoLargeTableOnAgain) {
+  const RouterIndex kiosk = net.add_router(Asn{40});
+  net.sell_transit(shop, kiosk);
+  for (int i = 0; i < 17'000; ++i)
+    net.originate(upstream, fmt::format("20.{}.{}.0/24", i / 256, i % 256));
+  start();
+  net.cut_link(first, shop);
+  net.advance(250ms);
+  net.restore_link(first, shop);
+  net.settle();
+  EXPECT_EQ(net.tally(shop).suspicions, 0);
+}
+
 TEST_P(Witnessed, AHostThatStallsForAFifthOfASecondIsNotEvenSuspected) {
   start();
   for (const RouterIndex host : {shop, first}) {

@@ -27,6 +27,9 @@ inline void set_bfd_passing(World& world, Cable& cable, bool passes,
   const Duration next =
       cable.traits.delay + world.timing.up_to(is_down || bfd.rests ? Seconds{1} : pace);
   if (passes) {
+    // A gap too short for a resting BFD to notice leaves both routers relying on it.
+    if (bfd.rests && bfd.heartbeat == Heartbeat::heard)
+      std::tie(bfd.heard_from, bfd.heard_until) = std::pair{world.now(), never};
     later(next, Heartbeat::heard);
   } else if (!is_down && bfd.rests) {  // it looks only when it wakes to send
     later(next + Seconds{1}, Heartbeat::missed_at_rest);
