@@ -67,7 +67,22 @@ void PrefixRota::add(PrefixGroup ids, Staleness staleness) {
   busy_ |= bit(at);
 }
 
+void PrefixRota::copy(const PrefixRota& other, PrefixGroup ids) {
+  for (const unsigned at : SetBits{other.busy_}) {
+    const Lane& lane = other.lanes_[at];
+    add({ids.page, ids.prefixes & lane.queue.in_page(ids.page)}, lane.staleness);
+  }
+  lone_.add({ids.page, ids.prefixes & other.lone_.in_page(ids.page)});
+}
+
+void PrefixRota::add_to(PrefixSet& all) const {
+  for (const unsigned at : SetBits{busy_}) {
+    for (const auto& [page, prefixes] : lanes_[at].queue.set()) all.add({page, prefixes});
+  }
+}
+
 void PrefixRota::remove(PrefixGroup ids) {
+  lone_.remove(ids);
   for (const unsigned at : SetBits{busy_}) {
     lanes_[at].queue.remove(ids);
     if (lanes_[at].queue.empty()) busy_ &= ~bit(at);
