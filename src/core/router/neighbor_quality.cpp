@@ -3,6 +3,17 @@
 #include "core/router/neighbor.hpp"
 
 namespace kestrel {
+namespace {
+
+// Such a link is suspect until TCP has measured its queue.
+bool may_be_flooded(const ConnectionHealth& health, bool is_suspect) {
+  constexpr std::uint64_t smallest_flood = 4096;
+  constexpr Duration longest_usual_queue = Milliseconds{250};  // with delayed acknowledgements
+  return (health.bytes_received > smallest_flood || health.is_send_limited) &&
+         (is_suspect || health.slow_round_trip > longest_usual_queue + 4 * health.round_trip);
+}
+
+}  // namespace
 
 // Routers of one AS must rank a route alike, and a route server's sessions carry no traffic.
 bool avoids_poor_link(const NeighborConfig& config) {
@@ -12,8 +23,12 @@ bool avoids_poor_link(const NeighborConfig& config) {
          (kind == customer || kind == sibling || kind == peer || kind == provider);
 }
 
+// A table that fills a slow link's queue makes it drop packets, and must not be demoted for that.
 void Neighbor::take_reading(const LinkReading& reading, Instant now) {
-  quality_.note_reading(reading, now);
+  const Connection* connection = session_.established();
+  const bool is_excused = connection != nullptr && reading.found.any() &&
+                          may_be_flooded(parts_.host.health(connection->id), judge_.is_suspect());
+  quality_.note_reading(is_excused ? LinkReading{reading.loss, {}} : reading, now);
   if (now >= quality_.deadline()) timers_changed();
 }
 
