@@ -2,8 +2,9 @@
 
 **Found by:** `test_a_providers_own_flood_is_no_cut`, which failed in 4 runs of 15 once links could be poor.
 
-**Cause:** On a link of 64 or 500 kbit/s with a queue of 2 s, the table fills the queue, which then drops runs of BFD packets. Two runs counted as flapping, and every route that had arrived lost preference.
+**Cause:** On a slow link with a queue of 2 s, the table fills the queue. A probe's answer comes late, so the link is suspect. The next comes later still, and that relapse counted as a second outage. Every route that had arrived then lost preference.
+The full queue also drops runs of BFD packets. That was the first guess at the cause, but with only those excused, 4 runs of 42 still failed.
 
-**Fix:** What BFD's count finds is ignored while the link is suspect, or TCP measures a queue of over 0.25 s. One of the two held throughout twelve traced floods. A session that has received under 4 KB and has nothing waiting gets no such excuse. Outages that make the link suspect count as before.
+**Fix:** Neither counts while TCP measures a queue of over 0.25 s. Until it has measured one, a suspicion is no outage if bytes are still arriving, and BFD's losses are excused while the link is suspect. A session that has received under 4 KB and has nothing waiting gets no such excuse.
 
 **Still open:** TCP forgets a long queue only as keepalives are answered, so real loss can go unnoticed for about a minute after a flood. A link that other traffic keeps that full is not called lossy either.

@@ -5,12 +5,12 @@
 namespace kestrel {
 namespace {
 
-// Such a link is suspect until TCP has measured its queue.
-bool may_be_flooded(const ConnectionHealth& health, bool is_suspect) {
+// TCP takes a round trip to measure the queue, so an earlier sign of it will do.
+bool may_be_flooded(const ConnectionHealth& health, bool has_early_sign) {
   constexpr std::uint64_t smallest_flood = 4096;
   constexpr Duration longest_usual_queue = Milliseconds{250};  // with delayed acknowledgements
   return (health.bytes_received > smallest_flood || health.is_send_limited) &&
-         (is_suspect || health.slow_round_trip > longest_usual_queue + 4 * health.round_trip);
+         (has_early_sign || health.slow_round_trip > longest_usual_queue + 4 * health.round_trip);
 }
 
 }  // namespace
@@ -35,7 +35,11 @@ void Neighbor::take_reading(const LinkReading& reading, Instant now) {
 // Without BFD a link is never taken for cut, so only prepending can move a customer's traffic.
 void Neighbor::follow_silence(Instant now) {
   const bool is_silent = judge_.is_suspect() && !judge_.is_on_probation();
-  if (!std::exchange(is_silent_, is_silent) && is_silent) quality_.note_outage(now);
+  if (!std::exchange(is_silent_, is_silent) && is_silent) {
+    const ConnectionHealth health = parts_.host.health(session_.established()->id);
+    const bool is_still_heard = health.silence < Milliseconds{100};
+    if (!may_be_flooded(health, is_still_heard)) quality_.note_outage(now);
+  }
   const bool is_customer = config_.session.relationship == Relationship::customer;
   quality_.set_silent(judge_.is_suspect() && !has_heard_bfd_ && is_customer, now);
 }
