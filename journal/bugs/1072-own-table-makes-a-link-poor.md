@@ -8,3 +8,5 @@ The full queue also drops runs of BFD packets. That was the first guess at the c
 **Fix:** Neither counts while TCP measures a queue of over 0.25 s. Until it has measured one, a suspicion is no outage if bytes are still arriving, and BFD's losses are excused while the link is suspect. A session that has received under 4 KB and has nothing waiting gets no such excuse.
 
 **Still open:** TCP forgets a long queue only as keepalives are answered, so real loss can go unnoticed for about a minute after a flood. A link that other traffic keeps that full is not called lossy either.
+
+At 64 kbit/s the test still failed in 3 runs of 28, and in two of them the link was taken for cut. Without poor links it passed 24 of 24. The likely cause is that the gauge's probes, at over 150 kbit/s, crowd TCP out. That was not confirmed.
