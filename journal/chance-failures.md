@@ -76,3 +76,6 @@ The third was `test_a_lost_table_is_one_entry_and_a_small_history_admits_its_gap
 It had passed only because the earlier table's entries fell in the same second, and a pause of 1.2 s made it fail. It now makes 101 changes, and waits for each.
 
 The system tests now get 24 cores, with two and a half to each, and two under the sanitizers. That costs about two minutes.
+
+The case "the later ones share their paths" of 1032's test failed once on a saturated machine, 4 s late. The order of its messages was not recorded then. In 336 further runs, with nine to a core, the order never got worse and none was late.
+The scripted reader sleeps after each message, so on a busy host it reads less than its stated rate, and a quarter less would explain it. That is not proved, and the test is unchanged.
