@@ -29,6 +29,12 @@ struct NextHop {
   bool operator==(const NextHop&) const = default;
 };
 
+// Its packets are to pass through us. So are those of the default route that we make up.
+inline bool is_transit(Assessment route) {
+  return route.source == local_slot ? route.preference == 0 : !route.is_blackhole_request;
+}
+inline constexpr const char* not_forwarding = "this host does not forward packets of its family";
+
 // Everything that decides which routes one neighbor gets, and in what bytes.
 struct ExportProfile {
   Asn own_asn{};
@@ -41,6 +47,7 @@ struct ExportProfile {
   bool default_needs_provider = false;  // if it is one that we generate
   bool takes_blackholes = false;
   bool remove_private_as = false;
+  bool faces_internet = false;     // it has the Internet baseline
   bool takes_own_as = false;       // in a path
   std::optional<Asn> replaced_as;  // by ours
   RouterId neighbor_id{};
@@ -51,6 +58,7 @@ struct ExportProfile {
   std::size_t message_limit = classic_message_limit;
   PerFamily<bool> families;                    // as negotiated
   PerFamily<std::optional<NextHop>> next_hop;  // without one, only routes that need none go
+  PerFamily<bool> forwards{true, true};        // or else only our own routes may have that next hop
   std::shared_ptr<const Filter> filter;
   std::shared_ptr<const RoaTable> roas;        // null unless the filter uses them
   std::shared_ptr<const ServerPolicy> server;  // set for a route server's client

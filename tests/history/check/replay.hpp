@@ -26,7 +26,8 @@ class RouterReplay {
     const Connection* connection = nullptr;
     const ConnectionEnd* end = nullptr;  // this router's
     Millis surely_up_until = forever;
-    Periods doubts;  // when its offers may be out of use
+    Periods doubts;     // when its offers may be out of use
+    Periods penalties;  // when they may be prepended, or have lost preference
     std::deque<std::pair<std::int64_t, ByteView>> in_transit;
     std::optional<RouteDecoder> heard, said;  // dropped after their last use, to save memory
   };
@@ -45,6 +46,7 @@ class RouterReplay {
     bool by_loss = false;
     Source source{};          // as an internal neighbor was told
     bool is_doubted = false;  // likewise
+    bool is_demoted = false;  // likewise
     Trail trail{};            // likewise
     std::uint16_t next_hop_digest = 0;
     Millis withdrawn = forever;  // if it holds nothing, since when
@@ -137,11 +139,18 @@ class RouterReplay {
   Millis out_of_date_since(PrefixId prefix, std::size_t link, Window window);
   void judge_gap(PrefixId prefix, std::size_t link);
   [[nodiscard]] bool was_owed_throughout(PrefixId prefix, std::size_t link, Window window) const;
+  // With its usual rank.
   [[nodiscard]] bool stood_throughout(const Offer& offer, Window window) const {
+    return was_usable_throughout(offer, window) && !may_be_poor(offer, window);
+  }
+  [[nodiscard]] bool was_usable_throughout(const Offer& offer, Window window) const {
     const Feed& feed = feeds_[offer.feed];
     return offer.from < window.since && offer.until > window.until &&
            feed.surely_up_until > window.until &&
            !feed.doubts.overlaps(window.links_since, window.until);
+  }
+  [[nodiscard]] bool may_be_poor(const Offer& offer, Window window) const {
+    return feeds_[offer.feed].penalties.overlaps(window.since, window.until);
   }
 
   // tables.cpp

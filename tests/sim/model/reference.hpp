@@ -35,6 +35,7 @@ struct Side {
   bool is_antique = false;  // with two-byte ASes, and messages of 4,096 bytes
   bool removes_meds = false;
   const std::function<bool(const Prefix&)>* hides = nullptr;  // inside an aggregate
+  bool is_poor = false;
 };
 
 // It may not fit in every UPDATE.
