@@ -1,5 +1,8 @@
 """Links that lose some packets, and hosts that do not forward, are avoided."""
 
+import signal
+from pathlib import Path
+
 import pytest
 
 from harness.firewall import BFD, dropping
@@ -45,6 +48,21 @@ def test_a_fault_in_one_direction_is_named_at_both_ends_until_a_reload_turns_tha
         assert provider.neighbor(customer)["established_count"] == 1
 
 
+def test_pauses_that_make_bfd_end_the_session_are_no_flapping(network: Network) -> None:
+    provider, customer = provider_and_customer(network)
+    for router in provider, customer:
+        router.neighbors[0]["bfd_multiplier"] = 10
+        router.reload()
+    for _ in range(2):
+        wait_equal(provider.routes, {PREFIX: (64501,)})
+        wait_equal(lambda: provider.neighbor(customer)["loss"], 0)
+        customer.process.send_signal(signal.SIGSTOP)
+        wait_equal(provider.routes, {})
+        customer.process.send_signal(signal.SIGCONT)
+    wait_for(provider.routes, "the session to return")
+    assert "poor" not in provider.log()
+
+
 def test_a_host_offers_transit_only_in_the_families_that_it_forwards(network: Network) -> None:
     origin = Kestrel(network, 64501, hold_time=LONG, originate=[PREFIX, PREFIX6])
     carrier = Kestrel(network, 64500, hold_time=LONG, originate=[OWN])
@@ -66,3 +84,17 @@ def test_a_host_offers_transit_only_in_the_families_that_it_forwards(network: Ne
 
     carrier.host.run("sysctl", "net.ipv4.ip_forward=1")
     wait_equal(lambda: set(reader.routes()), {PREFIX, PREFIX6, OWN})
+
+
+@pytest.mark.skipif(not Path("/proc/sys/net/ipv6/conf/all/force_forwarding").exists(),
+                    reason="needs Linux 6.17")
+def test_ipv6_forwarding_that_is_forced_on_one_interface_counts(network: Network) -> None:
+    router = Kestrel(network)
+    router.more_config = "[fib]"
+    router.host.run("sysctl", "net.ipv6.conf.all.forwarding=0",
+                    "net.ipv6.conf.eth0.force_forwarding=1")
+    router.start()
+    assert router.summary()["forwarding"] == ["ipv4", "ipv6"]
+    for value, families in (0, ["ipv4"]), (1, ["ipv4", "ipv6"]):
+        router.host.run("sysctl", f"net.ipv6.conf.eth0.force_forwarding={value}")
+        wait_equal(lambda: router.summary()["forwarding"], families)

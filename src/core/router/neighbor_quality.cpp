@@ -25,11 +25,10 @@ void Neighbor::follow_silence(Instant now) {
   quality_.set_silent(judge_.is_suspect() && !has_heard_bfd_ && is_customer, now);
 }
 
-// The outage of a suspect link has been counted already.
+// The outage of a suspect link has been counted already. A reset by BFD alone is none, since a
+// neighbor that stalls causes that too.
 void Neighbor::note_ending(const Connection::Ending& ending, Instant now) {
-  const bool is_by_bfd =
-      ending.notification && ending.notification->unwrapped().code == ErrorCode::bfd_down;
-  if ((ending.is_path_dead || is_by_bfd) && !is_suspect()) quality_.note_outage(now);
+  if (ending.is_path_dead && !is_suspect()) quality_.note_outage(now);
   is_silent_ = has_heard_bfd_ = false;
   quality_.set_silent(false, now);
   quality_.note_reading({}, now);

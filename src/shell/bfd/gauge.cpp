@@ -11,6 +11,8 @@ constexpr Duration large_interval_in_a_turn = Milliseconds{100};
 constexpr Duration longest_turn = Seconds{6};
 constexpr Duration life_of_a_request = Milliseconds{400};
 constexpr Duration time_to_tell_a_fault = Seconds{1};
+// On a very slow link the probes themselves cause loss, which would call for more of them for ever.
+constexpr Duration pause_after_proof_of_loss = Seconds{2};
 constexpr Duration reading_interval = Milliseconds{250};
 
 }  // namespace
@@ -57,6 +59,12 @@ void Gauge::receive(const std::optional<Tally>& tally, std::uint32_t drops, Inst
   their_loss_ = tally->loss;
   if (tally->wants_probes) wanted_until_ = arrival + life_of_a_request;
   const LinkFaults found = counter_.count(*tally, drops, arrival);
+  if (found.has(LinkFault::lossy) || tally->found.has(LinkFault::lossy))
+    paused_until_ = arrival + pause_after_proof_of_loss;
+  if (arrival < paused_until_) {
+    counter_.drop_doubts();
+    wanted_until_ = {};
+  }
   unreported_.bits |= found.bits | tally->found.bits;
   if (!found.any()) return;
   found_ = found;

@@ -53,6 +53,7 @@ class Gauge {
 
   std::uint16_t their_loss_ = Tally::unknown_loss;
   Instant wanted_until_;  // the neighbor wants probes
+  Instant paused_until_;
   std::optional<std::size_t> place_;
   Instant turn_ends_;
   Instant waiting_since_ = never;

@@ -58,6 +58,13 @@ LinkFaults LossCounter::count(const Tally& tally, std::uint32_t drops, Instant a
   return found;
 }
 
+void LossCounter::drop_doubts() {
+  evidence_ = 0;
+  has_lost_in_trial_ = false;
+  watched_until_ = {};
+  large_missing_ = 0;
+}
+
 bool LossCounter::is_in_doubt(Instant now) const {
   return has_lost_in_trial_ || now < watched_until_ ||
          (large_missing_ > 0 && large_missing_ < large_losses_for_proof);

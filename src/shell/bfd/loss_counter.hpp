@@ -15,6 +15,9 @@ class LossCounter {
   // Packets that are missing before the next one say nothing of the link.
   void skip() { highest_.reset(); }
 
+  // It will want no more packets until another one is lost.
+  void drop_doubts();
+
   // Whether more packets would settle a question.
   [[nodiscard]] bool is_in_doubt(Instant now) const;
   // In a tally's units.

@@ -5,6 +5,7 @@
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
 
+#include <fstream>
 #include <system_error>
 
 #include "shell/netlink/messages.hpp"
@@ -68,6 +69,22 @@ bool list_rules_into(NetworkView& view, Netlink& netlink) {
   });
 }
 
+// Linux 6.17 has this setting. It reports that it has changed, but not its value.
+void look_up_forced_forwarding(NetworkView& view, unsigned link) {
+  std::ifstream file{"/proc/sys/net/ipv6/conf/" + view.name_of(link) + "/force_forwarding"};
+  if (file && link != loopback_index) view.forwarding().set(Family::ipv6, link, file.get() == '1');
+}
+
+// For IPv4, each link's switch decides on the packets that come by it, and `ip_forward` only sets
+// them all. For IPv6 the one for all links decides, unless a link's is forced.
+void record_forwarding(NetworkView& view, const ForwardingSetting& setting) {
+  if (setting.family == Family::ipv6 && setting.interface != NetworkView::all_links) {
+    look_up_forced_forwarding(view, setting.interface);
+  } else if (setting.is_on && setting.interface != loopback_index) {
+    view.forwarding().set(setting.family, setting.interface, *setting.is_on);
+  }
+}
+
 }  // namespace
 
 bool list_rules(Netlink& netlink, const MessageHandler& handler) {
@@ -85,6 +102,7 @@ std::optional<Prefix> record(NetworkView& view, const nlmsghdr& message,
   if (type == RTM_NEWLINK || type == RTM_DELLINK) {
     const std::optional<Interface> link = read_link(message);
     if (link) type == RTM_NEWLINK ? view.set_link(*link) : view.remove_link(link->index);
+    if (link && fib && type == RTM_NEWLINK) look_up_forced_forwarding(view, link->index);
   } else if (type == RTM_NEWADDR || type == RTM_DELADDR) {
     const std::optional<LinkAddress> address = read_address(message);
     const bool is_held = type == RTM_NEWADDR && !is_duplicate_address(message);
@@ -97,7 +115,8 @@ std::optional<Prefix> record(NetworkView& view, const nlmsghdr& message,
       view.set_skips_dead_routes(setting->family, setting->interface, setting->is_on);
     if (const std::optional<RpFilterSetting> setting = read_rp_filter(message))
       view.set_rp_filter(setting->interface, setting->mode);
-    read_forwarding(message, view.forwarding());
+    if (const std::optional<ForwardingSetting> setting = read_forwarding(message))
+      record_forwarding(view, *setting);
   } else if (fib && (type == RTM_NEWROUTE || type == RTM_DELROUTE)) {
     return record_route(view, message, *fib);
   }

@@ -250,18 +250,14 @@ std::optional<RpFilterSetting> read_rp_filter(const nlmsghdr& message) {
                          static_cast<RpFilter>(std::min(fields.u32(NETCONFA_RP_FILTER), 2U))};
 }
 
-// For IPv4, each link's switch decides on the packets that come by it, and `ip_forward` only sets
-// them all. For IPv6 the one for all links decides, unless a link's is forced (Linux 6.17).
-void read_forwarding(const nlmsghdr& message, ForwardingSwitches& switches) {
-  constexpr unsigned force_forwarding = 9;  // NETCONFA_FORCE_FORWARDING
+std::optional<ForwardingSetting> read_forwarding(const nlmsghdr& message) {
   const Fields<netconfmsg> fields{payload_of(message)};
   const std::optional<Family> family = family_of(fields->ncm_family);
   const unsigned link = fields.u32(NETCONFA_IFINDEX);
-  if (!family || link == static_cast<unsigned>(NETCONFA_IFINDEX_DEFAULT)) return;
-  const bool is_forced = family == Family::ipv6 && link != NetworkView::all_links;
-  const unsigned field = is_forced ? force_forwarding : unsigned{NETCONFA_FORWARDING};
-  if (fields.has(field) && link != loopback_index)
-    switches.set(*family, link, fields.u32(field) != 0);
+  if (!family || link == static_cast<unsigned>(NETCONFA_IFINDEX_DEFAULT)) return {};
+  ForwardingSetting setting{*family, link, std::nullopt};
+  if (fields.has(NETCONFA_FORWARDING)) setting.is_on = fields.u32(NETCONFA_FORWARDING) != 0;
+  return setting;
 }
 
 std::optional<Gateway> read_unreachable_gateway(const nlmsghdr& message) {

@@ -24,6 +24,12 @@ struct NexthopMessage {
   std::vector<unsigned> weights{};  // of a group's members
 };
 
+struct ForwardingSetting {
+  Family family{};
+  unsigned interface = 0;     // or NetworkView::all_links
+  std::optional<bool> is_on;  // unless the message is about another setting
+};
+
 // `ignore_routes_with_linkdown`.
 struct LinkdownSetting {
   Family family{};
@@ -50,7 +56,7 @@ std::optional<RoutingRule> read_rule(const nlmsghdr& message);
 std::optional<CallersRule> read_callers_rule(const nlmsghdr& message, std::uint32_t table);
 std::optional<LinkdownSetting> read_linkdown_setting(const nlmsghdr& message);
 std::optional<RpFilterSetting> read_rp_filter(const nlmsghdr& message);
-void read_forwarding(const nlmsghdr& message, ForwardingSwitches& switches);
+std::optional<ForwardingSetting> read_forwarding(const nlmsghdr& message);
 // One that has just failed to answer ARP or NDP.
 std::optional<Gateway> read_unreachable_gateway(const nlmsghdr& message);
 NexthopMessage read_nexthop(const nlmsghdr& message);

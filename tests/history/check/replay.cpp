@@ -106,7 +106,7 @@ void RouterReplay::gather_link(std::size_t index, std::vector<Step>& steps) {
   const Link& link = self_.links[index];
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> feed_of_connection;
   const SessionLife& life = timeline_.sessions[link.session];
-  const Periods flapping = trace_penalties(record_, life, link);
+  const Periods flapping = trace_penalties(life, link);
   for (const auto& [number, connection] : life.connections) {
     const ConnectionEnd& end = connection.ends.at(link.side);
     if (connection.ends[0].first_update == forever && connection.ends[1].first_update == forever) {

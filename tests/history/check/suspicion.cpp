@@ -28,15 +28,13 @@ Periods trace_doubts(const SessionLife& life, const Link& link, const Connection
   return doubts;
 }
 
-Periods trace_penalties(const Record& record, const SessionLife& life, const Link& link) {
+Periods trace_penalties(const SessionLife& life, const Link& link) {
   Periods penalties;
   if (link.relation == Relation::internal || link.relation == Relation::route_server ||
       link.relation == Relation::client) {
     return penalties;
   }
-  // BFD that ends sessions cannot tell a pause or a crash from an outage.
-  const Periods outages =
-      record.settings.bfd ? life.impossible : Periods::join({life.cuts.data(), &life.cuts[1]});
+  const Periods outages = Periods::join({life.cuts.data(), &life.cuts[1]});
   std::optional<Millis> healed;
   for (const auto [from, until] : outages.all()) {
     if (healed && from - *healed < memory_of_flapping)

@@ -9,7 +9,7 @@ namespace history {
 // From each cut that leaves that side's TCP unanswered until the link has had time to return.
 Periods trace_doubts(const SessionLife& life, const Link& link, const Connection& connection);
 // When the router may call the link poor for flapping.
-Periods trace_penalties(const Record& record, const SessionLife& life, const Link& link);
+Periods trace_penalties(const SessionLife& life, const Link& link);
 
 // Whether the link had been cut for long enough when that period began, and stayed so.
 bool must_be_suspect(const Timeline& timeline, RouterId router, const Link& link,

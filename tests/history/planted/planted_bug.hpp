@@ -50,7 +50,7 @@ class PlantedBug : public testing::Test {
     const Connection& connection = life.connections.at(spot.connection);
     return connection.established() < since &&
            !trace_doubts(life, spot.link, connection).overlaps(since, spot.time) &&
-           !trace_penalties(record, life, spot.link)
+           !trace_penalties(life, spot.link)
                 .overlaps(since - record.settings.deadline(), spot.time);
   }
 

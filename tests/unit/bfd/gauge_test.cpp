@@ -19,7 +19,9 @@ struct End {
                   const bool is_large = packet.tally && packet.tally->is_large;
                   if (std::bernoulli_distribution{is_large ? large_loss : loss}(random)) return;
                   const Duration delay = 10ms + (random() % 100 < late_percent ? 12ms : 0ms);
-                  on_the_way.emplace(now + delay, packet);
+                  if (busy_until > now + 250ms) return;  // the queue is full
+                  busy_until = std::max(busy_until, now) + byte_time * (is_large ? 1500 : 80);
+                  on_the_way.emplace(busy_until + delay, packet);
                 },
                 [this](const Change& change) {
                   if (!change.reading) return;
@@ -35,6 +37,8 @@ struct End {
   double loss = 0;
   double large_loss = 0;
   unsigned late_percent = 0;
+  Duration byte_time{};
+  Instant busy_until;
   std::multimap<Instant, Packet> on_the_way;
   std::size_t sent = 0;
 
@@ -193,6 +197,32 @@ TEST(Gauge, LargePacketsThatAreLostAreFoundUntilTheyPassAgain) {
   link.east.found = link.west.found = {};
   link.run(1min);
   EXPECT_FALSE(link.either_finds_any());
+}
+
+TEST(Gauge, ProbesThatOverloadASlowLinkDoNotKeepEachOtherGoing) {
+  for (const Duration byte_time : {125us, 62us}) {  // 64 and 128 kbit/s
+    for (std::uint32_t seed = 1; seed <= 20; ++seed) {
+      Link link{seed};
+      link.east.byte_time = link.west.byte_time = byte_time;
+      link.set_loss(1);
+      link.run(200ms);
+      link.set_loss(0);
+      link.run(15s);
+      link.east.found = link.west.found = {};
+      link.run(1min);
+      EXPECT_FALSE(link.either_finds_any()) << seed;
+    }
+  }
+}
+
+TEST(Gauge, LossThatLastsIsFoundAgainBeforeItsPenaltyEnds) {
+  Link link;
+  link.set_loss(0.05);
+  for (int times = 0; times < 60; ++times) {
+    link.east.found = link.west.found = {};
+    link.run(15s);
+    EXPECT_TRUE(link.both_find(LinkFault::lossy));
+  }
 }
 
 TEST(Gauge, ALinkThatRestsGetsNoProbes) {
