@@ -19,6 +19,11 @@ constexpr Duration shortest_outage = Milliseconds{100};
 constexpr Duration watch_after_a_loss = Milliseconds{1200};
 constexpr Duration watch_after_several = Seconds{5};
 
+// A longer gap than the missing packets explain shows a queue, which probes would only keep full.
+constexpr Duration usual_interval = Milliseconds{170};
+constexpr Duration shortest_long_queue = Milliseconds{300};
+constexpr Duration rest_after_a_queue = Seconds{10};
+
 constexpr unsigned large_losses_for_proof = 8;
 constexpr std::uint32_t window = 64;
 constexpr std::uint32_t widest_gap = 4096;  // beyond it, the neighbor has begun to count anew
@@ -44,7 +49,13 @@ LinkFaults LossCounter::count(const Tally& tally, std::uint32_t drops, Instant a
     arrived_ = ~std::uint64_t{0};
   } else {
     arrived_ = (step < window ? arrived_ << step : 0) | 1U;
-    if (step > 1) count_gap(step - 1, arrival, found);
+    if (arrival - last_arrival_ > step * usual_interval + shortest_long_queue)
+      queued_until_ = arrival + rest_after_a_queue;
+    if (arrival < queued_until_) {
+      drop_doubts();
+    } else if (step > 1) {
+      count_gap(step - 1, arrival, found);
+    }
   }
   last_arrival_ = arrival;
   // It counts only if the small packets on both sides of it have come.

@@ -32,6 +32,7 @@ class LossCounter {
   std::uint64_t arrived_ = 0;  // a bit for each serial, counting back from the highest
   std::uint32_t drops_ = 0;
   Instant last_arrival_;
+  Instant queued_until_;
   Instant watched_until_;
   Outages outages_;
 
