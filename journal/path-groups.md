@@ -50,8 +50,9 @@ Those rounds ended at their limit of effort with about 35 KB, and each cost 2,00
 
 - At the server, a round takes 25 to 50 ms on two cores, and a turn with much input has several. So unrelated changes miss 0.1 s.
 - A reload of export rules closes the whole group's `SwapGate` until every held prefix has been looked at, and new prefixes wait that long.
-- A recipient with a tag of its own shares nothing. As a group of one it took 4.2 s of processor time over a loss, against 2.0 s before. So the first recipient with given rules for every route now stays out of groups.
-- A single recipient without such rules is still a group of one, which costs it up to 30%.
+- A recipient with a tag of its own shares nothing.
+- A group of one is slower than no group, so it is founded only when a second member calls ([bug 1080](bugs/1080-a-group-of-one-is-slower.md)). A group that shrinks to one stays a group.
+- A member that lags copies the model's cells, so a withdrawal can need memory. With 12 slow clients, 200,000 routes and 6 MiB left before the margin, the loss of a provider that had overfilled the table closed 10 clients. Without groups it closed one, but all 12 records were then paid for in advance. To wait for such members would hold the others past promise 2.
 - Members that all read slowly, each at its own pace, each encode for themselves, apart from what `Party` saves. So do late callers.
 - Members that a reload makes unlike their group stay in it, apart everywhere, until they call again.
 

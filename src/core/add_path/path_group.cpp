@@ -97,14 +97,16 @@ void PathGroup::add(PathSender& sender, bool owes_end_of_rib) {
   for (PageId page = 0; page < table_.page_count(); ++page) {
     const PrefixGroup all{page, table_.prefixes.used(page)};
     if (size() == 1) model_.held_.copy(sender.held_, all);
-    const PrefixGroup alike{page, sender.held_.agreement_with(model_.held_, all)};
+    // A founder that has begun serves its backlog itself, which keeps the order and the deadlines.
+    const PrefixMask owed = sender.owed_in(page);
+    const PrefixGroup alike{page, sender.held_.agreement_with(model_.held_, all) & ~owed};
     sender.held_.forget(alike);
-    set_apart(sender, {page, all.prefixes & ~alike.prefixes});
+    set_apart(sender, {page, (all.prefixes & ~alike.prefixes) | owed});
     // What the model was last found to be due may not be all that the newcomer is.
-    model_.outdate(alike);
+    model_.outdate(size() == 1 ? all : alike);
     if (owes_end_of_rib) model_.before_end_of_rib_.add(alike);
   }
-  sender.begin(owes_end_of_rib);
+  if (!sender.has_begun()) sender.begin(owes_end_of_rib);
 }
 
 void PathGroup::resume(bool owes_end_of_rib) {

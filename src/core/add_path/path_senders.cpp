@@ -46,22 +46,26 @@ PathGroup& PathSenders::found_group(const PathSender& founder) {
       std::make_unique<PathGroup>(table_, exporter_.waits(), ghosts_, founder));
 }
 
+// A group of one is slower than no group, so a recipient founds it only when its like calls.
 void PathSenders::begin(PathSender& sender, bool owes_end_of_rib) {
-  if (sender.group() != nullptr || sender.recipient().profile.takes_backup) {
+  const ExportProfile& profile = sender.recipient().profile;
+  if (sender.group() != nullptr || profile.takes_backup) {
     sender.begin(owes_end_of_rib);
   } else {
-    const std::uint64_t blanket_rules = blanket_rules_of(sender.recipient().profile);
-    const auto found = std::ranges::find_if(
-        groups_, [&](const auto& group) { return group->suits(sender, blanket_rules); });
-    if (found != groups_.end()) {
-      (*found)->add(sender, owes_end_of_rib);
-    } else if (blanket_rules == 0 ||
-               std::ranges::count(loners_, blanket_rules, &PathSender::blanket_rules) != 0) {
-      found_group(sender).add(sender, owes_end_of_rib);
-    } else {
-      // Such rules are often its own, and a group of one takes up to twice as long over a loss.
-      sender.begin(owes_end_of_rib);
+    const std::uint64_t blanket_rules = blanket_rules_of(profile);
+    const auto suits = [&](const auto& group) { return group->suits(sender, blanket_rules); };
+    const auto is_its_like = [&](const PathSender* other) {
+      return other != &sender && other->has_begun() && other->blanket_rules() == blanket_rules &&
+             speak_alike(other->recipient().profile, profile);
+    };
+    if (std::ranges::none_of(groups_, suits)) {
+      if (const auto like = std::ranges::find_if(loners_, is_its_like); like != loners_.end()) {
+        found_group(**like).add(**like, (*like)->owes_end_of_rib());
+        loners_.erase(like);
+      }
     }
+    const auto found = std::ranges::find_if(groups_, suits);
+    found != groups_.end() ? (*found)->add(sender, owes_end_of_rib) : sender.begin(owes_end_of_rib);
   }
   if (sender.group() != nullptr) std::erase(loners_, &sender);
 }

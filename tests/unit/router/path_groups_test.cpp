@@ -323,6 +323,28 @@ TEST_P(PathGroups, TakeInALateCallerAndRepeatNothingToTheOthers) {
   EXPECT_EQ(hub.sender(2).apart().size() + hub.sender(3).apart().size(), 0);
 }
 
+TEST_P(PathGroups, AreFoundedInMidRepairWhenASecondMemberCalls) {
+  std::vector<Rules> rules(4);
+  for (const std::uint32_t feed : {0, 1})
+    rules[feed] = {shared({.changes = {.add_communities = {Community{feed + 1}}}})};
+  Hub hub{GetParam(), rules};
+  hub.stage.hang_up(hub.clients[3].line);
+  hub.reconnect(2);
+  load(hub, 0);
+  load(hub, 1, 200'000);
+  hub.stage.advance(10s);
+  EXPECT_EQ(hub.sender(2).group(), nullptr);
+
+  hub.set_room(2, 100);
+  for (std::uint32_t first = 0; first < routes; first += 200) hub.withdraw(0, first, 100);
+  hub.connect(3);
+  hub.settle();
+  hub.expect_each_holds_its_due(routes);
+  ASSERT_NE(hub.sender(2).group(), nullptr);
+  EXPECT_EQ(hub.sender(2).group(), hub.sender(3).group());
+  EXPECT_EQ(hub.sender(2).apart().size(), 0);
+}
+
 TEST_P(PathGroups, StayTogetherInAnUpgradeThatSendsNothing) {
   const auto size_of_state = [](std::size_t clients) {
     Hub hub{GetParam(), std::vector<Rules>(clients)};
