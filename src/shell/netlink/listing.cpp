@@ -85,6 +85,15 @@ void record_forwarding(NetworkView& view, const ForwardingSetting& setting) {
   }
 }
 
+void record_settings(NetworkView& view, const nlmsghdr& message) {
+  if (const std::optional<LinkdownSetting> setting = read_linkdown_setting(message))
+    view.set_skips_dead_routes(setting->family, setting->interface, setting->is_on);
+  if (const std::optional<RpFilterSetting> setting = read_rp_filter(message))
+    view.set_rp_filter(setting->interface, setting->mode);
+  if (const std::optional<ForwardingSetting> setting = read_forwarding(message))
+    record_forwarding(view, *setting);
+}
+
 }  // namespace
 
 bool list_rules(Netlink& netlink, const MessageHandler& handler) {
@@ -111,12 +120,7 @@ std::optional<Prefix> record(NetworkView& view, const nlmsghdr& message,
     const NexthopMessage read = read_nexthop(message);
     type == RTM_NEWNEXTHOP ? view.set_nexthop(read.id, read.nexthop) : view.remove_nexthop(read.id);
   } else if (type == RTM_NEWNETCONF) {
-    if (const std::optional<LinkdownSetting> setting = read_linkdown_setting(message))
-      view.set_skips_dead_routes(setting->family, setting->interface, setting->is_on);
-    if (const std::optional<RpFilterSetting> setting = read_rp_filter(message))
-      view.set_rp_filter(setting->interface, setting->mode);
-    if (const std::optional<ForwardingSetting> setting = read_forwarding(message))
-      record_forwarding(view, *setting);
+    record_settings(view, message);
   } else if (fib && (type == RTM_NEWROUTE || type == RTM_DELROUTE)) {
     return record_route(view, message, *fib);
   }
