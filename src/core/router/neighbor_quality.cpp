@@ -3,6 +3,17 @@
 #include "core/router/neighbor.hpp"
 
 namespace kestrel {
+namespace {
+
+// TCP takes a round trip to measure the queue, so an earlier sign of it will do.
+bool may_be_flooded(const ConnectionHealth& health, bool has_early_sign) {
+  constexpr std::uint64_t smallest_flood = 4096;
+  constexpr Duration longest_usual_queue = Milliseconds{250};  // with delayed acknowledgements
+  return (health.bytes_received > smallest_flood || health.is_send_limited) &&
+         (has_early_sign || health.slow_round_trip > longest_usual_queue + 4 * health.round_trip);
+}
+
+}  // namespace
 
 // Routers of one AS must rank a route alike, and a route server's sessions carry no traffic.
 bool avoids_poor_link(const NeighborConfig& config) {
@@ -12,24 +23,31 @@ bool avoids_poor_link(const NeighborConfig& config) {
          (kind == customer || kind == sibling || kind == peer || kind == provider);
 }
 
+// A table that fills a slow link's queue makes it drop packets, and must not be demoted for that.
 void Neighbor::take_reading(const LinkReading& reading, Instant now) {
-  quality_.note_reading(reading, now);
+  const Connection* connection = session_.established();
+  const bool is_excused = connection != nullptr && reading.found.any() &&
+                          may_be_flooded(parts_.host.health(connection->id), judge_.is_suspect());
+  quality_.note_reading(is_excused ? LinkReading{reading.loss, {}} : reading, now);
   if (now >= quality_.deadline()) timers_changed();
 }
 
 // Without BFD a link is never taken for cut, so only prepending can move a customer's traffic.
 void Neighbor::follow_silence(Instant now) {
   const bool is_silent = judge_.is_suspect() && !judge_.is_on_probation();
-  if (!std::exchange(is_silent_, is_silent) && is_silent) quality_.note_outage(now);
+  if (!std::exchange(is_silent_, is_silent) && is_silent) {
+    const ConnectionHealth health = parts_.host.health(session_.established()->id);
+    const bool is_still_heard = health.silence < Milliseconds{100};
+    if (!may_be_flooded(health, is_still_heard)) quality_.note_outage(now);
+  }
   const bool is_customer = config_.session.relationship == Relationship::customer;
   quality_.set_silent(judge_.is_suspect() && !has_heard_bfd_ && is_customer, now);
 }
 
-// The outage of a suspect link has been counted already.
+// The outage of a suspect link has been counted already. A reset by BFD alone is none, since a
+// neighbor that stalls causes that too.
 void Neighbor::note_ending(const Connection::Ending& ending, Instant now) {
-  const bool is_by_bfd =
-      ending.notification && ending.notification->unwrapped().code == ErrorCode::bfd_down;
-  if ((ending.is_path_dead || is_by_bfd) && !is_suspect()) quality_.note_outage(now);
+  if (ending.is_path_dead && !is_suspect()) quality_.note_outage(now);
   is_silent_ = has_heard_bfd_ = false;
   quality_.set_silent(false, now);
   quality_.note_reading({}, now);

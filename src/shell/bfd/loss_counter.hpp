@@ -15,6 +15,9 @@ class LossCounter {
   // Packets that are missing before the next one say nothing of the link.
   void skip() { highest_.reset(); }
 
+  // It will want no more packets until another one is lost.
+  void drop_doubts();
+
   // Whether more packets would settle a question.
   [[nodiscard]] bool is_in_doubt(Instant now) const;
   // In a tally's units.
@@ -29,6 +32,7 @@ class LossCounter {
   std::uint64_t arrived_ = 0;  // a bit for each serial, counting back from the highest
   std::uint32_t drops_ = 0;
   Instant last_arrival_;
+  Instant queued_until_;
   Instant watched_until_;
   Outages outages_;
 
