@@ -167,7 +167,8 @@ TEST(Order, StandardBgpHasNoMarkers) {
 
 // A carrier with three customers and a provider, behind which is a reader.
 struct Carrier : testing::Test {
-  Carrier() {
+  explicit Carrier(std::size_t large = 8)
+      : net{Seed{3}, {.temper = {.sizes = Order::Sizes{.large = large, .round_trips = 0}}}} {
     for (const RouterIndex customer : {shop, left, right}) net.sell_transit(carrier, customer);
     net.sell_transit(top, carrier);
     net.sell_transit(top, reader);
@@ -193,29 +194,30 @@ struct Carrier : testing::Test {
     while (!holds() && net.world().now() < start + 60s) net.advance(1ms);
     return net.world().now() - start;
   }
-  // The customer says that it is busy, and never that it is done.
-  void stall(RouterIndex customer) {
-    net.node(customer).temper.conduct = Conduct::stalling;
-    net.node(customer).temper.sizes = all_is_large;
-    net.kill(customer);
+  // Each customer says that it is busy, and never that it is done.
+  void stall(auto... customers) {
+    for (const RouterIndex customer : {customers...}) {
+      net.node(customer).temper.conduct = Conduct::stalling;
+      net.node(customer).temper.sizes = all_is_large;
+      net.kill(customer);
+    }
     net.advance(5s);
-    net.restart(customer);
-    time_until([&] { return net.is_established(carrier, customer); });
+    (net.restart(customers), ...);
+    time_until([&] { return (net.is_established(carrier, customers) && ...); });
     net.advance(20ms);
   }
 
   // Each of the two passes for progress while we wait for the other.
   void keep_gates_closed() {
+    stall(left, right);
     for (const RouterIndex router : {left, right}) {
-      stall(router);
       for (unsigned round = 1; round < 200; ++round)
         net.world().after(round * 100ms, [=, this] { announce_many(router, round); });
     }
     net.advance(1s);
   }
 
-  SimulatedExchange net{
-      Seed{3}, {.temper = {.sizes = Order::Sizes{.large = 8, .lone = 16, .round_trips = 0}}}};
+  SimulatedExchange net;
   RouterIndex carrier = net.add_router(Asn{100});
   RouterIndex shop = net.add_router(Asn{200});
   RouterIndex left = net.add_router(Asn{300});
@@ -382,6 +384,112 @@ TEST_F(Carrier, NoMarkerOvertakesTheRoutesThatManyRecipientsShare) {
   EXPECT_GE(net.total().waves, waves + customers.size());
   for (const RouterIndex customer : customers)
     EXPECT_TRUE(net.route(customer, prefix_of(plain, 200)));
+}
+
+// Here a change of 40 rows is too small for a wave of its own.
+struct Bystander : Carrier {
+  static constexpr unsigned many = 120;
+
+  Bystander() : Carrier{100} {}
+
+  // It has the same two customers that can keep gates closed.
+  RouterIndex add_colleague() {
+    const RouterIndex colleague = net.add_router(Asn{100});
+    net.join(carrier, colleague);
+    for (const RouterIndex customer : {left, right, shop}) net.sell_transit(colleague, customer);
+    return colleague;
+  }
+  // An honest customer has a short wave every 0.8 s.
+  void churn() {
+    const RouterIndex stub = net.add_router(Asn{900});
+    net.sell_transit(right, stub);
+    net.settle();
+    for (unsigned round = 1; round < 40; ++round)
+      net.world().after(round * 800ms, [=, this] { announce_many(stub, round, many); });
+  }
+  Duration time_for_a_large_change(unsigned round) {
+    announce_many(shop, round, many);
+    return time_until([&] {
+      const std::optional<Route> route = net.route(top, prefix_of(shop, many));
+      return route && route->attributes.has(community(round, many));
+    });
+  }
+  Duration time_for_both_to_drop(RouterIndex colleague, unsigned count) {
+    announce_many(shop, 0, count);
+    net.settle();
+    keep_gates_closed();
+    net.node(shop).withdraw_all();
+    return time_until([&] {
+      return std::ranges::none_of(std::views::iota(1U, count + 1), [&](unsigned number) {
+        return net.route(carrier, prefix_of(shop, number)) ||
+               net.route(colleague, prefix_of(shop, number));
+      });
+    });
+  }
+};
+
+TEST_F(Bystander, ItsChangePassesEveryRouterThatWaits) {
+  keep_gates_closed();
+  EXPECT_LT(time_for_many(shop), 50ms);
+  net.node(shop).withdraw_all();
+  EXPECT_LT(time_until([&] { return !net.route(reader, prefix_of(shop, 1)); }), 50ms);
+  EXPECT_FALSE(net.route(top, prefix_of(left, 1)));
+}
+
+TEST_F(Bystander, RoutesFromStandardBgpNeverWait) {
+  const RouterIndex plain = net.add_router(Asn{800});
+  net.sell_transit(carrier, plain);
+  net.edit(plain, carrier).route_groups = false;
+  net.settle();
+  keep_gates_closed();
+  announce_many(plain, 0, many);
+  EXPECT_LT(time_until([&] { return net.route(top, prefix_of(plain, many)).has_value(); }), 50ms);
+}
+
+TEST_F(Bystander, GetsItsBackupFromAColleagueThatWaits) {
+  const RouterIndex colleague = net.add_router(Asn{100});
+  const RouterIndex stub = net.add_router(Asn{900});
+  net.join(carrier, colleague);
+  for (const RouterIndex provider : {colleague, top}) net.sell_transit(provider, stub);
+  net.settle();
+  announce_many(stub);
+  net.settle();
+  keep_gates_closed();
+  net.reset_link(colleague, stub);
+  net.cut_link(colleague, stub);
+
+  EXPECT_LT(time_until([&] { return net.path(colleague, prefix_of(stub, 1)).size() == 2; }), 100ms);
+}
+
+TEST_F(Bystander, TwoColleaguesThatWaitDoNotUseEachOthersLostRoutes) {
+  EXPECT_LT(time_for_both_to_drop(add_colleague(), 40), 50ms);
+}
+
+TEST_F(Bystander, NorDoTheyIfTheLossIsAWaveItself) {
+  EXPECT_LT(time_for_both_to_drop(add_colleague(), 2 * many), 50ms);
+}
+
+TEST_F(Bystander, NorDoTwoPeers) {
+  const RouterIndex peer = net.add_router(Asn{700});
+  net.peer(carrier, peer);
+  for (const RouterIndex customer : {left, right, shop}) net.sell_transit(peer, customer);
+  EXPECT_LT(time_for_both_to_drop(peer, 2 * many), 50ms);
+}
+
+TEST_F(Bystander, AStuckNeighborCostsAtMostTwoSecondsBesideHonestWaves) {
+  churn();
+  stall(left);
+  EXPECT_THAT(time_for_a_large_change(0), AllOf(Gt(900ms), Le(2s)));
+}
+
+TEST_F(Bystander, AStuckNeighborIsWaitedForOnlyOnce) {
+  churn();
+  stall(left);
+  net.advance(2s);
+  for (unsigned round = 0; round < 20; ++round) {
+    EXPECT_LT(time_for_a_large_change(round), 200ms);
+    net.advance(700ms);
+  }
 }
 
 TEST(Order, TheMonitorFindsARouterThatIsDoneTooSoon) {
