@@ -47,7 +47,7 @@ local fields = {
   crossed = ProtoField.uint8("kcat.crossed", "ASes that the wave has crossed"),
   losses = ProtoField.bool("kcat.losses", "The wave began with a loss", 8, nil, 1),
   abstains = ProtoField.bool("kcat.abstains", "The sender orders nothing", 8, nil, 2),
-  lone = ProtoField.bool("kcat.lone", "The routes since the last marker are lone", 8, nil, 4),
+  outside = ProtoField.bool("kcat.outside", "The routes that follow are no part of the wave", 8, nil, 4),
 }
 kcat.fields = fields
 local malformed = ProtoExpert.new("kcat.malformed", "Malformed message about catalogs",
@@ -248,7 +248,7 @@ local function read_record(kind, body, pinfo, tree)
     local flags = body.take(1)
     tree:add(fields.losses, flags)
     tree:add(fields.abstains, flags)
-    return tree:add(fields.lone, flags)
+    return tree:add(fields.outside, flags)
   end
   if kind == "LOSS" then
     tree:add(fields.identity, body.take(4))

@@ -30,7 +30,8 @@ struct Record {
   Body prefix;                 // of an ASK_ROUTE
   std::uint16_t distance = 0;  // the same
   Loss loss;
-  std::uint8_t stage = 0;  // of a MARKER
+  std::uint8_t stage = 0;   // of a MARKER
+  bool is_outside = false;  // likewise
   // Bindings adds these to a record with a set.
   std::shared_ptr<const Catalog> catalog;
   std::vector<std::uint16_t> entries;
@@ -211,7 +212,8 @@ inline Record read_record(Fields& fields) {
     case Kind::marker:
       record.stage = fields.number(1);
       require(record.stage <= last_stage, "a MARKER's stage is unknown");
-      fields.take(2);
+      fields.take(1);
+      record.is_outside = (fields.number(1) & 4) != 0;
       break;
     case Kind::ask_route:
       read_example(fields, record);

@@ -105,7 +105,7 @@ def test_a_marker_shows_its_stage_and_each_flag(network: Network) -> None:
                          catalogs.marker(0, 1, 0))
 
     for field, expected in (("stage", "260"), ("crossed", "701"), ("losses", "110"),
-                            ("abstains", "100"), ("lone", "010")):
+                            ("abstains", "100"), ("outside", "010")):
         assert values(host, capture, f"kcat.{field}") == list(expected)
 
 

@@ -102,7 +102,12 @@ inline bool Installer::may_alter_decision(const Row& row, OfferId before, OfferI
 }
 
 inline void Installer::note_change(RowId row, OfferId before, OfferId after) {
-  (may_alter_decision(table_.rows[row], before, after) ? undecided_ : stirred_).add(row);
+  if (may_alter_decision(table_.rows[row], before, after)) {
+    undecided_.add(row);
+    is_news_of_a_wave_ ? brought_.add(row) : void(brought_.remove(row));
+  } else {
+    stirred_.add(row);
+  }
   if (in_event_.size() <= most_lone_rows) in_event_.push_back(row);
   if (watched_.has(row) && table_.offers.rank(before).is_eligible() &&
       (before != after || !table_.source_of(before).is_usable()) && !on_death_(row, before))
@@ -282,12 +287,13 @@ void Installer::install(std::span<const Decision> decisions) {
   for (const Decision& decision : decisions) {
     table_.rows[decision.row].installed = decision.after;
     table_.outdated.remove(decision.row);
+    brought_.remove(decision.row);
     stirred_.add(decision.row);
   }
 }
 
 void Installer::split(RowId from, RowId to) {
-  for (RowSet* set : {&undecided_, &unswept_, &table_.outdated}) set->copy(from, to);
+  for (RowSet* set : {&undecided_, &brought_, &unswept_, &table_.outdated}) set->copy(from, to);
   stirred_.add(to);
   const Row& row = table_.rows[to];
   for (const OfferId offer : row.offers())
@@ -297,11 +303,12 @@ void Installer::split(RowId from, RowId to) {
 
 bool Installer::may_merge(RowId row, RowId into) const {
   const auto agree = [=](const RowSet& set) { return set.has(row) == set.has(into); };
-  return agree(undecided_) && agree(unswept_) && agree(table_.outdated);
+  return agree(undecided_) && agree(brought_) && agree(unswept_) && agree(table_.outdated);
 }
 
 void Installer::merged(RowId row, RowId /*into*/) {
-  for (RowSet* set : {&undecided_, &unswept_, &table_.outdated, &stirred_}) set->remove(row);
+  for (RowSet* set : {&undecided_, &brought_, &unswept_, &table_.outdated, &stirred_})
+    set->remove(row);
 }
 
 }  // namespace kestrel

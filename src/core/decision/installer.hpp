@@ -19,8 +19,13 @@ class Installer : private RowFollower {
   // The same for what the source has just said, whether or not that is a change.
   void store_news(Slot source, std::span<const Edit> edits) {
     if (before_news_) before_news_(source, edits);
+    is_news_of_a_wave_ = sends_wave_ && sends_wave_(source);
     store(source, edits);
+    is_news_of_a_wave_ = false;
   }
+  void ask_who_sends_waves(std::function<bool(Slot)> ask) { sends_wave_ = std::move(ask); }
+  // The undecided rows whose last news came with a wave.
+  [[nodiscard]] const RowSet& brought_by_waves() const { return brought_; }
   using NewsListener = std::function<void(Slot, std::span<const Edit>)>;
   void call_before_news(NewsListener listener) { before_news_ = std::move(listener); }
   // It hears of each offer that gets another id, and is still the same route.
@@ -65,7 +70,6 @@ class Installer : private RowFollower {
   // Call after each event, such as a read. The rows of one that has changed only a few are *lone*.
   void end_event();
   void forget_event() { in_event_.clear(); }
-  [[nodiscard]] std::span<const RowId> lone_rows() const { return lone_; }
   std::vector<RowId> take_lone_rows() {
     forget_event();
     return std::exchange(lone_, {});
@@ -103,12 +107,15 @@ class Installer : private RowFollower {
   NewsListener before_news_;
   RenameListener on_rename_;
   DeathListener on_death_;
+  std::function<bool(Slot)> sends_wave_;
+  bool is_news_of_a_wave_ = false;
   EditPlanner planner_{table_};
   std::vector<std::uint32_t> whole_;
   std::vector<std::uint32_t> fitted_;
   std::size_t growth_ = 0;  // in bytes, during store()
 
   RowSet undecided_;
+  RowSet brought_;
   RowSet stirred_;
   RowSet watched_;
   std::vector<RowId> rows_;

@@ -70,7 +70,7 @@ void Order::remove(Slot slot) {
   hear(slot, {.abstains = party.heard.abstains});
   party.told = {};
   party.lowest = done;
-  party.is_up = party.was_busy = false;
+  party.is_up = party.was_busy = party.is_sent_a_table = false;
 }
 
 void Order::set_reachable(Slot slot, bool is_reachable) {
@@ -98,8 +98,10 @@ void Order::hear(Slot slot, Marker marker) {
   if (is_busy(slot) != (marker.stage != done)) {
     if (is_busy(slot)) {
       charge(slot);
+      party.is_given_up = false;
     } else {
       party.patience.rest(now_ - party.changed_at);
+      party.busy_since = now_;
     }
     party.changed_at = now_;
   }
@@ -127,10 +129,14 @@ bool Order::prolong_spell() {
          now_ - spell_began_ >= sizes_.round_trips * worst_round_trip_;
 }
 
+// A wave that came later excuses so much less, so no series of short waves adds up.
 void Order::note_input(Slot slot, std::size_t bytes) {
-  if (bytes < bytes_of_progress || !brings_wave(slot)) return;
-  if (progress_[0].slot != slot) progress_[1] = progress_[0];
-  progress_[0] = {slot, now_};
+  if (bytes < bytes_of_progress || slot >= parties_.size() || !parties_[slot].was_busy) return;
+  const Duration lateness = std::max(parties_[slot].busy_since - closed_at_, Duration{});
+  const Instant until = now_ + lull - lateness;
+  Excuse& excuse = excuses_.at(excuses_[0].slot == slot ? 0 : 1);
+  if (until > excuse.until) excuse = {slot, until};
+  if (excuses_[1].until > excuses_[0].until) std::swap(excuses_[0], excuses_[1]);
 }
 
 bool Order::would_anyone_wait(Stage stage) const {
@@ -139,20 +145,21 @@ bool Order::would_anyone_wait(Stage stage) const {
   });
 }
 
-void Order::note_change(Change change) {
-  if (change.rows == 0 || abstains_) return;
-  if (changes_.add(change.rows, sizes_.large, now_) && gathering_ == done) return;
-  if (!prolong_spell() && !is_in_wave_) return;
-  if (!would_anyone_wait(change.first)) return;
+bool Order::starts_wave(Slot cause, Change change) {
+  if (change.rows == 0 || abstains_) return false;
+  Party& party = parties_.at(cause);
+  if (party.changes.add(change.rows, sizes_.large, now_) && !party.is_cause) return false;
+  if (!prolong_spell() && !is_in_wave_) return false;
+  if (!would_anyone_wait(change.first)) return false;
+  party.is_cause = true;
   if (gathering_ == done) own_patience_.rest(now_ - std::exchange(gathered_at_, now_));
   gathering_ = std::min(gathering_, change.first);
   gathering_until_ = now_ + std::min(time_to_gather + round_trips_to_gather * worst_round_trip_,
                                      longest_time_to_gather);
   has_losses_ |= change.has_losses;
   close(gathering_, gathering_);
+  return true;
 }
-
-bool Order::admits_lone_row() { return lone_changes_.add(1, sizes_.lone, now_); }
 
 void Order::begin_transfer(Slot slot, Transfer transfer) {
   const bool is_first = !std::exchange(parties_.at(slot).has_had_table, true);
@@ -161,14 +168,16 @@ void Order::begin_transfer(Slot slot, Transfer transfer) {
   if (!is_large || abstains_ || !takes_part(slot)) return;
   if (!prolong_spell() && !is_in_wave_) return;
   parties_[slot].lowest = below;
-  may_owe_markers_ = true;
+  parties_[slot].is_sent_a_table = may_owe_markers_ = true;
 }
 
 void Order::close(Stage stage, Stage from_outside) {
   if (stage >= closed_ && from_outside >= closed_from_outside_) return;
   if (!is_waiting()) {
     ++waves_;
-    if (now_ > waited_at_ + gap_in_a_spell) waiting_since_ = now_;
+    const bool follows_a_gap = now_ > waited_at_ + gap_in_a_spell;
+    if (follows_a_gap) waiting_since_ = now_;
+    if (follows_a_gap || !owes_done()) closed_at_ = now_;
   }
   closed_ = std::min(closed_, stage);
   closed_from_outside_ = std::min(closed_from_outside_, from_outside);
@@ -186,12 +195,13 @@ Stage Order::closed_for(const Party& party) const {
 // While others deliver, the wave has not stopped for this neighbor, and waiting costs it nothing.
 // What it says or sends itself does not count, since it could go on with that for ever.
 Instant Order::charged_from(Slot slot) const {
-  const Instant others_progress = progress_.at(progress_[0].slot == slot ? 1 : 0).at;
-  return std::max({last_run_, parties_[slot].changed_at, others_progress + lull});
+  const Instant excused_until = excuses_.at(excuses_[0].slot == slot ? 1 : 0).until;
+  return std::max({last_run_, parties_[slot].changed_at, excused_until});
 }
 
 Instant Order::end_of_wait(Slot slot) const {
-  return now_ < rests_until_ ? now_ : charged_from(slot) + parties_[slot].patience.left();
+  if (now_ < rests_until_ || parties_[slot].is_given_up) return now_;
+  return charged_from(slot) + parties_[slot].patience.left();
 }
 
 void Order::charge(Slot slot) {
@@ -204,6 +214,7 @@ Instant Order::review_gathering() {
   const Instant end = std::min(gathering_until_, now_ + own_patience_.left());
   if (now_ < end && !abstains_ && would_anyone_wait(gathering_)) return end;
   gathering_ = done;
+  for (Party& party : parties_) party.is_cause = false;
   return never;
 }
 
@@ -222,6 +233,7 @@ Instant Order::run(bool is_decided) {
     const Stage stage = closed_by(party);
     const bool is_awaited = stage != done && now_ < end;
     if (std::exchange(party.is_awaited, is_awaited) && stage != done && !is_awaited) ++give_ups_;
+    party.is_given_up |= party.was_busy && now_ >= end;
     if (!is_awaited) continue;
     due = std::min(due, end);
     closed = std::min(closed, stage);
@@ -236,10 +248,13 @@ Instant Order::run(bool is_decided) {
   return due;
 }
 
+bool Order::owes_done() const {
+  return std::ranges::any_of(
+      parties_, [](const Party& party) { return party.told.stage != done || party.lowest != done; });
+}
+
 void Order::review_debts() {
-  is_in_wave_ = is_waiting() || std::ranges::any_of(parties_, [](const Party& party) {
-                  return party.told.stage != done || party.lowest != done;
-                });
+  is_in_wave_ = is_waiting() || owes_done();
   may_owe_markers_ = is_in_wave_ || std::ranges::any_of(parties_, [this](const Party& party) {
                        return party.was_busy || (party.is_up && party.has_place() &&
                                                  party.told.abstains != abstains_);
@@ -273,9 +288,10 @@ std::optional<Marker> Order::before_round(Slot slot, bool is_behind) {
 
 std::optional<Marker> Order::after_round(Slot slot, bool is_behind) {
   Party& party = parties_.at(slot);
-  if (!party.has_place() || is_behind || unfinished_ == below) return std::nullopt;
-  party.lowest = std::max(party.lowest, unfinished_);
-  const Stage stage = std::max(as_seen_by(party, std::min(closed_, unfinished_)), party.told.stage);
+  if (!party.has_place() || is_behind || has_news_in_store_) return std::nullopt;
+  party.lowest = done;
+  party.is_sent_a_table = false;
+  const Stage stage = std::max(as_seen_by(party, closed_), party.told.stage);
   if (stage == party.told.stage && (stage != done || party.told.abstains == abstains_))
     return std::nullopt;
   return party.told = marker_for(stage);
@@ -289,6 +305,7 @@ std::optional<Marker> Order::told_busy(Slot slot) const {
 Order::Exchange Order::exchange_with(Slot slot) const {
   const Party& party = parties_.at(slot);
   Patience patience = party.patience;
+  if (party.is_given_up) patience.spend(most_patience);
   is_busy(slot) ? patience.spend(std::max(now_ - charged_from(slot), Duration{}))
                 : patience.rest(now_ - party.changed_at);
   return {party.heard, party.told, most_patience - patience.left()};
@@ -305,10 +322,13 @@ void Order::take_over(Slot slot, Exchange exchange) {
 }
 
 void Order::forget_changes() {
-  changes_ = lone_changes_ = {};
   spell_ends_ = Instant::min();
   gathering_ = closed_ = closed_from_outside_ = done;
-  for (Party& party : parties_) party.lowest = done;
+  for (Party& party : parties_) {
+    party.lowest = done;
+    party.changes = {};
+    party.is_cause = party.is_sent_a_table = false;
+  }
 }
 
 }  // namespace kestrel

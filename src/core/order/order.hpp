@@ -20,7 +20,6 @@ class Order {
  public:
   struct Sizes {
     std::size_t large = 2048;  // a change of so many rows within about a second is large
-    std::size_t lone = 64;     // so many may pass a wave
     // A first table costs the whole mesh work for each prefix, and seldom comes alone.
     std::size_t large_first_table = 256;
     // A wave may take so many, so large changes start one only once they have kept coming for as
@@ -36,14 +35,18 @@ class Order {
       prefixes += prefixes_of_a_row;
     }
   };
-  // Some changed rows that no wave has brought.
+  // Some changed rows that no wave has brought. They have one cause.
   struct Change {
     std::size_t rows = 0;
     Stage first = Stage::done;  // that may have news of them
     bool has_losses = false;
   };
 
+  // The cause that links have in common if they fail together.
+  static constexpr Slot failed_links = local_slot;
+
   void set_sizes(Sizes sizes) { sizes_ = sizes; }
+  [[nodiscard]] const Sizes& sizes() const { return sizes_; }
   void set_time(Instant now) { now_ = now; }
   void note_round_trip(Duration worst) { worst_round_trip_ = worst; }
 
@@ -58,9 +61,8 @@ class Order {
   void hear(Slot slot, Marker marker);
   // The neighbor has sent something.
   void note_input(Slot slot, std::size_t bytes);
-  void note_change(Change change);
-  // Whether one more may pass as a lone change.
-  [[nodiscard]] bool admits_lone_row();
+  // Returns whether the rows belong to a wave that begins here.
+  bool starts_wave(Slot cause, Change change);
   // The neighbor is to be sent the whole table.
   void begin_transfer(Slot slot, Transfer transfer);
   // Call in each turn. No stage opens unless all input `is_decided`. Says when to call again.
@@ -80,19 +82,20 @@ class Order {
   [[nodiscard]] bool has_given_up_on(Slot slot) const {
     return is_busy(slot) && now_ >= end_of_wait(slot);
   }
-  // Its routes of this turn belong to a wave.
-  [[nodiscard]] bool brings_wave(Slot slot) const {
-    return slot < parties_.size() && parties_[slot].was_busy;
+  // The routes that it sends now belong to a wave, for whose end we wait.
+  [[nodiscard]] bool sends_wave(Slot slot) const {
+    return is_busy(slot) && !parties_[slot].heard.is_outside && !has_given_up_on(slot);
   }
-  // Those that it sends now do.
+  // The new routes that it is sent now are a table so large as to be a wave.
+  [[nodiscard]] bool is_sent_a_table(Slot slot) const { return parties_.at(slot).is_sent_a_table; }
   [[nodiscard]] bool is_busy(Slot slot) const {
     return slot < parties_.size() && parties_[slot].heard.stage != Stage::done;
   }
 
   // While this is false, no marker is due to anybody.
   [[nodiscard]] bool may_owe_markers() const { return may_owe_markers_; }
-  // The first stage for which the table or the holds have news in store. It is not yet finished.
-  void set_unfinished(Stage stage) { unfinished_ = stage; }
+  // While the table or the kernel has news of the wave in store, no stage is finished.
+  void set_has_news_in_store(bool has_any) { has_news_in_store_ = has_any; }
   // What must go ahead of a round, and what must follow it. `is_behind` says that routes which are
   // free to go have yet to be written for that neighbor.
   std::optional<Marker> before_round(Slot slot, bool is_behind);
@@ -153,15 +156,21 @@ class Order {
     bool has_had_table = false;  // in any session
     bool is_reachable = true;
     bool is_awaited = false;
+    bool is_given_up = false;  // until it says "done"
+    bool is_sent_a_table = false;
+    bool is_cause = false;  // of the wave that we are gathering
+    Tally changes;
     Patience patience;
     Instant changed_at;  // when it last became busy or done
+    Instant busy_since;  // when it last became busy
 
     [[nodiscard]] bool has_place() const;
     [[nodiscard]] bool is_colleague() const { return relationship == Relationship::internal; }
   };
-  struct Progress {
+  // What a neighbor's input gains the others.
+  struct Excuse {
     Slot slot = local_slot;
-    Instant at = Instant::min();
+    Instant until = Instant::min();
   };
 
   [[nodiscard]] Stage closed_by(const Party& party) const;
@@ -173,6 +182,7 @@ class Order {
   [[nodiscard]] bool prolong_spell();
   [[nodiscard]] bool would_anyone_wait(Stage stage) const;
   Instant review_gathering();
+  [[nodiscard]] bool owes_done() const;
   void review_debts();
   void close(Stage stage, Stage from_outside);
   [[nodiscard]] Stage as_seen_by(const Party& party, Stage stage) const;
@@ -183,24 +193,23 @@ class Order {
   std::vector<Party> parties_;  // by slot
   Stage closed_ = Stage::done;
   Stage closed_from_outside_ = Stage::done;  // by others than colleagues
-  Stage unfinished_ = Stage::done;
   std::uint8_t hops_up_ = 0;
   std::uint8_t hops_down_ = 0;
+  bool has_news_in_store_ = false;
   bool has_losses_ = false;
   bool abstains_ = false;
   bool is_in_wave_ = false;
   Instant waited_at_ = Instant::min();
   Instant waiting_since_;  // with no gap worth the name
+  Instant closed_at_;      // for the first time since we told everyone "done"
   Instant rests_until_ = Instant::min();
   bool may_owe_markers_ = false;
-  // The latest input of a wave, and the latest from another neighbor.
-  std::array<Progress, 2> progress_;
+  // The longest, and the longest by another neighbor.
+  std::array<Excuse, 2> excuses_;
 
-  Tally changes_;
   // A time in which large changes keep coming.
   Instant spell_began_;
   Instant spell_ends_ = Instant::min();
-  Tally lone_changes_;
   // A wave that begins here waits for the rest of its cause.
   Stage gathering_ = Stage::done;
   Instant gathering_until_;

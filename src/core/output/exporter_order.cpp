@@ -7,17 +7,22 @@ namespace kestrel {
 // A wave comes in events of any size, and only its sender knows what is no part of it.
 void Exporter::end_input(Slot source, std::size_t bytes) {
   order().note_input(source, bytes);
-  order().is_busy(source) ? forget_event() : end_event();
+  order().sends_wave(source) ? forget_event() : end_event();
 }
 
 void Exporter::take_marker(Slot source, Marker marker) {
-  order().is_busy(source) && !marker.ends_lone ? forget_event() : end_event();
+  order().sends_wave(source) ? forget_event() : end_event();
   order().hear(source, marker);
 }
 
+// A row that is held or stays leaves the wave. If "done" waited for it, its question could reach a
+// router that answers only when we are done.
 void Exporter::review(std::span<Decision> decisions) {
-  gates_.review(decisions);
+  gates_.review(decisions, installer_.brought_by_waves());
   holds_.review(decisions);
+  for (const Decision& decision : decisions) {
+    if (holds_.active().has(decision.row)) gates_.let_pass(decision.row);
+  }
 }
 
 void Exporter::keep_order(const Circumstances& circumstances) {
@@ -27,29 +32,19 @@ void Exporter::keep_order(const Circumstances& circumstances) {
                          const Recipients& bank = outbox->recipients();
                          return (bank.reflector_clients() | bank.draining() | outbox->aside()) != 0;
                        }));
-  if (order().is_waiting() && std::exchange(waves_seen_, order().waves()) != order().waves())
+  if (gates_.take_start()) {
     holds_.yield_to_wave();
+    holds_.active().for_each([this](RowId row) { gates_.let_pass(row); });
+  }
   due_ = std::min(due_, order().run(circumstances.is_decided));
   gates_.release([this](RowId row) { waits_.wake(row); });
   waits_.set_gated(order().is_waiting());
 }
 
-// Otherwise a route could leave after "done". Lone changes are no part of the wave.
-Stage Exporter::first_unfinished_stage() const {
-  if (!is_table_complete_ || installer_.has_changes() || waits_.defers_all() ||
-      waits_.is_behind() || !waits_.has_kernel_answered_all_but(gates_.lone()))
-    return Stage::below;
-  // A backup from above is no news for the way up. If that waited for it, the backup's question
-  // could reach a provider that answers only when we are done. A stay has no cause.
-  Stage first = Stage::done;
-  holds_.active().go_round(no_row, [&](RowId row) {
-    if (gates_.lone().has(row)) return true;
-    const bool goes_up =
-        holds_.cause(row) == Holds::Cause::none || gates_.is_from_below(table_.rows[row].installed);
-    first = goes_up ? Stage::below : Stage::above;
-    return !goes_up;
-  });
-  return first;
+// Otherwise a route of the wave could leave after "done".
+bool Exporter::has_news_in_store() const {
+  return !is_table_complete_ || installer_.has_changes() || waits_.defers_all() ||
+         waits_.is_behind() || !waits_.has_kernel_answered(gates_.of_wave());
 }
 
 }  // namespace kestrel

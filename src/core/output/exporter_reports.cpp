@@ -52,7 +52,7 @@ bool Exporter::is_owed(RowId row, Slot recipient) const {
 
 bool Exporter::waits_for_wave(PrefixId id, Slot recipient) const {
   const RowId row = table_.rows.row_of(id);
-  return is_owed(row, recipient) && !gates_.lone().has(row) &&
+  return is_owed(row, recipient) && gates_.of_wave().has(row) &&
          outbox_of(recipient).is_behind_gates(mask_of(recipient));
 }
 

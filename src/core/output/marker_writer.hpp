@@ -15,15 +15,19 @@ class MarkerWriter {
   void begin_round(SlotMask ready, SlotMask behind);
   // They had no room in the last round, and may be owed a marker.
   [[nodiscard]] SlotMask passed_over() const { return passed_over_ & recipients_.all(); }
-  // Call when the round's lone changes have been written, and no other route.
-  void end_lone_changes();
+  // Those who would misjudge whether the next route is part of a wave. For some it may be part of a
+  // table, if it `adds` to what they hold.
+  [[nodiscard]] SlotMask misled(bool is_of_wave, SlotMask adds) const {
+    return busy_ & (outside_ ^ (is_of_wave ? 0 : ~(adds & sent_a_table_)));
+  }
+  // Tells those the opposite. Call when all earlier routes have been written.
+  void correct(SlotMask misled);
   void end_round(SlotMask behind);
 
  private:
   [[nodiscard]] Slot slot_of(unsigned position) const {
     return slot_at(recipients_.bank(), position);
   }
-  [[nodiscard]] std::optional<Marker> if_sent_routes(unsigned position);
   void write(std::optional<Marker> marker, unsigned position);
 
   Order& order_;
@@ -31,7 +35,9 @@ class MarkerWriter {
   CatalogWriter& records_;
   SlotMask ready_ = 0;
   SlotMask passed_over_ = 0;
-  std::array<std::uint64_t, bank_size> prefixes_{};  // that each had been sent at its last marker
+  SlotMask busy_ = 0;     // of the ready, by what they were last told
+  SlotMask outside_ = 0;  // were told that the routes which follow are no part of the wave
+  SlotMask sent_a_table_ = 0;
 };
 
 }  // namespace kestrel

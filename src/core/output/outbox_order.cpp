@@ -5,11 +5,26 @@
 
 namespace kestrel {
 
+// Those to whom we may now be sending the row's packets, while they may be sending them to us.
+SlotMask Outbox::could_loop_with(RowId row) const {
+  const OfferId route = table_.rows[row].installed;
+  if (route == OfferId::none) return 0;
+  if (table_.source_of(route).relationship == Relationship::internal) return recipients_.internal();
+  const Slot source = table_.offers.source_of(route);
+  const bool has_left_customers = gates_.was_from_below(row) && !gates_.is_from_below(route);
+  return has_left_customers && bank_of(source) == recipients_.bank() ? mask_of(source) : 0;
+}
+
 // Withdrawals wait too, or each would set its recipient trying backups that are about to go. But a
 // deadline passes every gate.
 void Outbox::stop_at_gates(RowId row, Ruling& ruling) {
+  if (!gates_.of_wave().has(row)) {
+    stopped_.growing |= ruling.announce & ~holdings_[row].holders;
+    return;
+  }
   SlotMask due = ruling.announce;
-  if (ruling.verdict == Waits::Verdict::go) due |= ruling.withdraw & ~stopped_.passing;
+  if (ruling.verdict == Waits::Verdict::go && ruling.withdraw != 0)
+    due |= ruling.withdraw & ~stopped_.passing & ~could_loop_with(row);
   if (due == 0) return;
   if (waits_.is_pressing(row)) due &= ~holdings_[row].holders;
   const SlotMask inside = due & recipients_.internal();
@@ -28,6 +43,17 @@ void Outbox::stop_at_gates(RowId row, Ruling& ruling) {
   if ((stopped & ruling.announce) != 0 && is_named(table_.rows[row].installed))
     stopped_.unnamed.add(row);
   for (SlotMask* those : {&ruling.announce, &ruling.withdraw, &ruling.done}) *those &= ~stopped;
+}
+
+// The next router lets pass what is no part of the wave, so it must know which that is.
+void Outbox::mark_provenance(RowId row, const Ruling& ruling, Scope scope) {
+  const SlotMask announced = scope == Scope::withdrawals ? 0 : ruling.announce;
+  const SlotMask adds = scope == Scope::additions ? announced & ~holdings_[row].holders : 0;
+  const SlotMask misled =
+      markers_.misled(gates_.of_wave().has(row), adds) & (announced | ruling.withdraw | ruling.vet);
+  if (misled == 0) return;
+  writer_.finish();
+  markers_.correct(misled);
 }
 
 SlotMask Outbox::behind_gates() const {
@@ -80,7 +106,7 @@ Instant Outbox::watch_stopped_answers(Instant now) {
   return stopped_.next_waits = now + between_waits;
 }
 
-// A lone route waits for no wave, but must not take them past their prefix limits either.
+// An unrelated route waits for no wave, but must not take them past their prefix limits either.
 void Outbox::pass_withdrawals(SlotMask recipients) {
   recipients &= stopped_.losers;
   if (recipients == 0) return;

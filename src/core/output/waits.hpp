@@ -115,8 +115,8 @@ class Waits : private RowFollower {
     return failing_.has(row) ? Standing::failing : Standing::behind;
   }
   // What it has refused is withdrawn, and not waited for.
-  [[nodiscard]] bool has_kernel_answered_all_but(const RowSet& rows) const {
-    return untaken_.is_within(rows, failing_);
+  [[nodiscard]] bool has_kernel_answered(const RowSet& rows) const {
+    return !untaken_.meets(rows, failing_);
   }
   void set_standing(RowId row, Standing standing);
   [[nodiscard]] bool withholds_own_routes() const { return withholds_own_routes_; }

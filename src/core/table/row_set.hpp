@@ -23,13 +23,15 @@ class RowSet {
     return index < words_.size() ? words_[index] : 0;
   }
 
-  [[nodiscard]] bool is_within(const auto&... others) const {
+  // Whether some row is in both sets, and not in the third.
+  [[nodiscard]] bool meets(const RowSet& other, const RowSet& except) const {
     for (std::size_t group = 0; !empty() && group < summary_.size(); ++group) {
       for (const unsigned at : SetBits{summary_[group]}) {
-        if ((words_[group * 64 + at] & ~(others.word(group * 64 + at) | ...)) != 0) return false;
+        const std::size_t index = group * 64 + at;
+        if ((words_[index] & other.word(index) & ~except.word(index)) != 0) return true;
       }
     }
-    return true;
+    return false;
   }
 
   // It must not be empty.

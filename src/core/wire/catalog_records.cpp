@@ -13,7 +13,7 @@ using Form = EncodedSet::Form;
 constexpr std::uint8_t several_flag = 1;
 constexpr std::uint8_t losses_flag = 1;
 constexpr std::uint8_t abstains_flag = 2;
-constexpr std::uint8_t lone_flag = 4;
+constexpr std::uint8_t outside_flag = 4;
 constexpr unsigned form_shift = 14;
 constexpr std::size_t word_size = sizeof(std::uint64_t);
 
@@ -89,7 +89,7 @@ const char* read_marker(Reader& reader, Marker& read) {
   const std::uint8_t flags = reader.u8();
   read.has_losses = (flags & losses_flag) != 0;
   read.abstains = (flags & abstains_flag) != 0;
-  read.ends_lone = (flags & lone_flag) != 0;
+  read.is_outside = (flags & outside_flag) != 0;
   return read.stage > Stage::done ? "a marker's stage is unknown" : nullptr;
 }
 
@@ -97,7 +97,7 @@ void encode_marker(Marker one, Buffer& out) {
   out.u8(std::to_underlying(one.stage));
   out.u8(one.hops);
   out.u8((one.has_losses ? losses_flag : 0) | (one.abstains ? abstains_flag : 0) |
-         (one.ends_lone ? lone_flag : 0));
+         (one.is_outside ? outside_flag : 0));
 }
 
 void encode_lead(Form form, std::size_t count, Buffer& out) {

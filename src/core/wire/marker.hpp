@@ -22,13 +22,14 @@ struct Marker {
   std::uint8_t hops = 0;      // the ASes that the wave has crossed
   bool has_losses = false;    // the wave began with bad news
   bool abstains = false;      // the sender orders nothing, so its "done" vouches for nothing
-  bool ends_lone = false;     // the routes since the last marker are no part of the wave
+  bool is_outside = false;    // the routes up to the next marker are no part of the wave
 
   void carry(auto& archive) {
     archive("stage", stage);
     archive("hops", hops);
     archive("has losses", has_losses);
     archive("abstains", abstains);
+    archive("is outside?", is_outside);
   }
   bool operator==(const Marker&) const = default;
 };

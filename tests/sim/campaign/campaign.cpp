@@ -57,7 +57,6 @@ class Campaign {
     if (dice.one_in(4)) return;
     for (RouterIndex router = 0; router < net_.size(); ++router) {
       net_.node(router).temper.sizes = {.large = dice.pick(std::array<std::size_t, 3>{0, 4, 40}),
-                                        .lone = dice.pick(std::array<std::size_t, 4>{0, 0, 4, 64}),
                                         .round_trips = dice.pick(std::array{0U, 0U, 0U, 5U})};
     }
   }

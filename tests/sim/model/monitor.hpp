@@ -134,10 +134,12 @@ class Monitor : private NeighborObserver, private TableObserver {
   void check_answers() const;
   bool note_markers(const LiveSession& session, std::span<const catalogs::Record> records,
                     Transcript::Statement& statement);
-  void hear_marker(Socket& socket, const Transcript::Statement& statement) const;
+  void hear_marker(Socket& socket, const Transcript::Statement& statement);
+  void excuse_others(const Transcript& delivering) const;
+  void note_provenance(const Prefix& prefix);
   void check_done(const LiveSession& session, std::uint8_t stage) const;
-  [[nodiscard]] bool passes_as_lone(const Prefix& prefix) const;
-  [[nodiscard]] Instant end_of_gates() const;
+  [[nodiscard]] bool is_let_pass(const Prefix& prefix) const;
+  [[nodiscard]] Instant end_of_gates(const Prefix& prefix) const;
   void note_installation(const Prefix& prefix);
   void check_withdrawal_may_wait(const LiveSession& session, const Prefix& prefix) const;
   void check_route_may_wait(const LiveSession& session, const Prefix& prefix,
@@ -236,6 +238,10 @@ class Monitor : private NeighborObserver, private TableObserver {
   Instant last_loss_due_;
   Instant last_change_;
   Instant said_busy_at_;
+  ByPrefix<Instant> brought_at_;       // by a wave, since their last changes
+  std::set<Prefix> of_wave_;           // their last changes may be a wave's
+  std::deque<Instant> other_changes_;  // the recent ones
+  std::vector<Prefix> just_changed_;   // at the last of those times, and not yet of a wave
   mutable Instant gates_ended_at_;  // as last worked out
   std::uint64_t last_resorts_ = 0;
 };

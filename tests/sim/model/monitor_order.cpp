@@ -7,6 +7,7 @@ namespace kestrel::sim {
 namespace {
 
 constexpr Duration cost_of_a_busy_neighbor = Seconds{2};
+constexpr Duration memory_of_a_large_change = Milliseconds{2500};
 constexpr Duration longest_gathering = Milliseconds{100};
 
 }  // namespace
@@ -24,6 +25,8 @@ bool Monitor::note_markers(const LiveSession& session, std::span<const catalogs:
             session.plan->who.index, record.stage);
     const bool is_busy = record.stage != catalogs::last_stage;
     statement.is_busy = is_busy;
+    statement.is_outside = record.is_outside;
+    statement.begins_wave |= is_busy && !record.is_outside;
     session.socket->out.transcript.stage = record.stage;
     if (is_busy) said_busy_at_ = last_change_ = witness_.world.now();
     is_done = std::exchange(session.socket->out.transcript.has_said_busy, is_busy) && !is_busy;
@@ -32,24 +35,61 @@ bool Monitor::note_markers(const LiveSession& session, std::span<const catalogs:
   return is_done;
 }
 
-void Monitor::hear_marker(Socket& socket, const Transcript::Statement& statement) const {
+void Monitor::hear_marker(Socket& socket, const Transcript::Statement& statement) {
   Transcript& transcript = socket.in().transcript;
-  const Instant now = witness_.world.now();
-  if (transcript.heard_busy_at > transcript.heard_done_at) transcript.delivered_at = now;
-  if (!statement.is_busy ||
-      *statement.is_busy == (transcript.heard_busy_at > transcript.heard_done_at))
-    return;
-  // Several markers may be read at one moment.
-  const Instant latest = std::max(transcript.heard_busy_at, transcript.heard_done_at);
-  (*statement.is_busy ? transcript.heard_busy_at : transcript.heard_done_at) =
-      std::max(now, latest + Duration{1});
+  const bool was_busy = transcript.heard_busy_at > transcript.heard_done_at;
+  if (statement.begins_wave || (was_busy && !transcript.heard_outside))
+    transcript.end_of_wave = statement.end;
+  if (statement.end <= transcript.end_of_wave) {
+    for (const Prefix& prefix : statement.prefixes) brought_at_[prefix] = witness_.world.now();
+    of_wave_.insert(statement.prefixes.begin(), statement.prefixes.end());
+  }
+  if (statement.is_busy) transcript.heard_outside = statement.is_outside;
+  if (statement.is_busy && *statement.is_busy != was_busy) {
+    // Several markers may be read at one moment.
+    const Instant latest = std::max(transcript.heard_busy_at, transcript.heard_done_at);
+    (was_busy ? transcript.heard_done_at : transcript.heard_busy_at) =
+        std::max(witness_.world.now(), latest + Duration{1});
+  }
+  if (was_busy || statement.begins_wave) excuse_others(transcript);
 }
 
-// Only the router knows which changes it has let pass.
-bool Monitor::passes_as_lone(const Prefix& prefix) const {
+// One wave excuses a neighbor for as long as it has lasted, and only until that has been given up.
+void Monitor::excuse_others(const Transcript& delivering) const {
+  const Instant now = witness_.world.now();
+  for (const auto& [index, session] : sessions_) {
+    Transcript& in = session.socket->in().transcript;
+    const Instant since = std::max(in.heard_busy_at, in.excused_until);
+    if (&in == &delivering || in.heard_busy_at <= in.heard_done_at ||
+        now > since + cost_of_a_busy_neighbor + worst_lag_)
+      continue;
+    const Instant began = std::max(delivering.heard_busy_at, in.heard_busy_at);
+    in.excused_until = std::max(since, in.heard_busy_at + (now - began));
+  }
+}
+
+// A change is a wave's if a busy neighbor has brought it, or if it is among so many as to start one.
+void Monitor::note_provenance(const Prefix& prefix) {
+  const Instant now = witness_.world.now();
+  const Instant brought_at = std::exchange(brought_at_.try_emplace(prefix, never).first->second, never);
+  if (brought_at == now) return;
+  if (brought_at == never) of_wave_.erase(prefix);
+  if (other_changes_.empty() || other_changes_.back() != now) just_changed_.clear();
+  other_changes_.push_back(now);
+  just_changed_.push_back(prefix);
+  while (other_changes_.front() < now - memory_of_a_large_change - worst_lag_)
+    other_changes_.pop_front();
+  if (other_changes_.size() <= router_.output().order().sizes().large) return;
+  of_wave_.insert(just_changed_.begin(), just_changed_.end());
+  just_changed_.clear();
+}
+
+// Only the router knows which changes it has taken out of a wave.
+bool Monitor::is_let_pass(const Prefix& prefix) const {
   const Table& table = router_.rib().table();
   const PrefixId id = table.prefixes.find(prefix);
-  return id != PrefixIndex::absent && router_.output().gates().lone().has(table.rows.row_of(id));
+  return id != PrefixIndex::absent &&
+         !router_.output().gates().of_wave().has(table.rows.row_of(id));
 }
 
 // No route leaves after "done": the neighbor has all that follows from what the router has read.
@@ -67,15 +107,16 @@ void Monitor::check_done(const LiveSession& session, std::uint8_t stage) const {
     const auto found = told.find(prefix);
     const Attributes* held = found == told.end() ? nullptr : found->second.attributes.get();
     if (held == nullptr ? !due : due == *held) continue;
-    if (passes_as_lone(prefix)) continue;
+    if (is_let_pass(prefix)) continue;
     fail(fmt::format("tells r{} that it is done up to stage {}, but for {} has {} in place of {}",
                      session.plan->who.index, stage, to_string(prefix), describe(held),
                      describe(due ? &*due : nullptr)));
   }
 }
 
-// Until when routes may have waited for a wave. A neighbor gains time only by what others deliver.
-Instant Monitor::end_of_gates() const {
+// Until when the prefix may have waited for a wave.
+Instant Monitor::end_of_gates(const Prefix& prefix) const {
+  if (!of_wave_.contains(prefix)) return Instant::min();
   const Instant now = witness_.world.now();
   Duration round_trip{};
   for (const auto& [index, session] : sessions_)
@@ -91,10 +132,7 @@ Instant Monitor::end_of_gates() const {
     if (out.transcript.has_said_busy || (out.is_blocked && in.offers_catalogs))
       end = std::max(end, end_of_gathering);
     if (in.heard_busy_at == Instant::min()) continue;
-    Instant since = in.heard_busy_at;
-    for (const auto& [other_index, other] : sessions_) {
-      if (other_index != index) since = std::max(since, other.socket->in().transcript.delivered_at);
-    }
+    const Instant since = std::max(in.heard_busy_at, in.excused_until);
     const Instant until = in.heard_busy_at > in.heard_done_at ? now : in.heard_done_at;
     end = std::max(end, std::min(until, since + cost_of_a_busy_neighbor));
   }

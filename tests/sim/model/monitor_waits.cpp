@@ -21,13 +21,14 @@ constexpr Duration longest_back_off = Milliseconds{4010};
 void Monitor::note_installation(const Prefix& prefix) {
   const Instant now = witness_.world.now();
   last_change_ = now;
+  note_provenance(prefix);
   unsigned& changes = changes_in_a_row_[prefix];
   changes = now - std::exchange(installed_at_[prefix], now) > memory_of_a_change ? 1 : changes + 1;
 }
 
 // The router is idle, and the neighbor's socket has room.
 void Monitor::check_withdrawal_may_wait(const LiveSession& session, const Prefix& prefix) const {
-  if (!witness_.checks_waits || end_of_gates() >= witness_.world.now()) return;
+  if (!witness_.checks_waits || end_of_gates(prefix) >= witness_.world.now()) return;
   fail(fmt::format("keeps r{} waiting for the withdrawal of {}, having {}", session.plan->who.index,
                    to_string(prefix), describe(installed(prefix))));
 }
@@ -37,7 +38,7 @@ void Monitor::check_route_may_wait(const LiveSession& session, const Prefix& pre
                                    const Transcript::Told& told) const {
   if (!witness_.checks_waits) return;
   Instant since = std::max(
-      {changed_at_.at(prefix), session.socket->out.blocked_at, running_since_, end_of_gates()});
+      {changed_at_.at(prefix), session.socket->out.blocked_at, running_since_, end_of_gates(prefix)});
   // New rules can put a route out of date that has not changed for long.
   if (told.stale_since != never)
     since = std::max(since, std::min(told.stale_since, reconfigured_at_));

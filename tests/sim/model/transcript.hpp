@@ -78,6 +78,8 @@ struct Transcript {
     std::vector<Question> questions;
     bool replies_to_questions = false;
     std::optional<bool> is_busy;  // by its last marker
+    bool is_outside = false;      // likewise
+    bool begins_wave = false;     // some marker says that a wave's routes follow
     bool only_forgets = false;    // catalogs that have long been unused, which may be at any time
   };
   // A source of the route that a neighbor holds, and the times that `Told` had for it.
@@ -152,10 +154,12 @@ struct Transcript {
   Instant said_wait_at;
   bool has_said_busy = false;                 // in the last marker encoded
   std::uint8_t stage = catalogs::last_stage;  // likewise
-  // When the reader last came to know of each, and last read anything of a wave.
+  // When the reader last came to know of each.
   Instant heard_busy_at = Instant::min();
   Instant heard_done_at = Instant::min();
-  Instant delivered_at = Instant::min();
+  Instant excused_until = Instant::min();  // by what the reader's other neighbors have delivered
+  bool heard_outside = false;              // in the last marker read
+  std::size_t end_of_wave = 0;             // of the last message read that may hold a wave's routes
   catalogs::LossRate losses;
   std::set<Question> asked_about;  // by the other end, for a Liar to answer
 };

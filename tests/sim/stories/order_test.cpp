@@ -18,7 +18,7 @@ using testing::HasSubstr;
 using testing::Le;
 using testing::ThrowsMessage;
 
-constexpr Order::Sizes all_is_large{.large = 0, .lone = 0, .round_trips = 0};
+constexpr Order::Sizes all_is_large{.large = 0, .round_trips = 0};
 
 std::string prefix_of(unsigned member, unsigned number = 0) {
   return fmt::format("11.{}.{}.0/24", member, number);
@@ -89,7 +89,7 @@ TEST_P(EachSeed, ALossCrossesEachSessionOnceAndNoRouteLeavesAfterDone) {
 }
 
 TEST_P(EachSeed, AShortRepairOverDistantLinksMakesNoWave) {
-  Ladder mesh{GetParam(), {.large = 0, .lone = 0}, 10ms};
+  Ladder mesh{GetParam(), {.large = 0}, 10ms};
   mesh.net.settle();
   mesh.lose_the_last_member();
   EXPECT_EQ(mesh.net.total().waves, mesh.before.waves);
@@ -330,6 +330,7 @@ TEST_F(Carrier, NoAnswerVouchesForARouteWhoseWithdrawalWaits) {
   net.join(reflector, client);
   net.edit(reflector, client).reflector_client = true;
   net.sell_transit(carrier, reflector);
+  net.edit(carrier, reflector).imports = {{.reject = true}};
   for (const RouterIndex customer : {shop, watcher}) net.sell_transit(reflector, customer);
   net.settle();
   announce_many(shop);
@@ -362,9 +363,8 @@ TEST_F(Carrier, AQuestionThroughARouterWithNoPartKeepsNoProviderWaiting) {
   EXPECT_LT(time_until(is_gone), 300ms);
 }
 
-// Routes from standard BGP leave in UPDATEs, which so many recipients share. The monitor checks
-// what each of them holds at "done".
-TEST_F(Carrier, NoMarkerOvertakesTheRoutesThatManyRecipientsShare) {
+// Routes from standard BGP leave in UPDATEs, which so many recipients share.
+TEST_F(Carrier, MarkersKeepTheirPlacesAmongTheRoutesThatManyRecipientsShare) {
   std::vector<RouterIndex> customers;
   for (unsigned asn = 701; asn <= 712; ++asn) {
     customers.push_back(net.add_router(Asn{asn}));
@@ -373,17 +373,20 @@ TEST_F(Carrier, NoMarkerOvertakesTheRoutesThatManyRecipientsShare) {
   const RouterIndex plain = net.add_router(Asn{800});
   net.sell_transit(carrier, plain);
   net.edit(plain, carrier).route_groups = false;
+  const RouterIndex far = net.add_router(Asn{900});
+  net.sell_transit(customers.back(), far);
   net.settle();
   stall(left);
-  announce_many(plain, 0, 200);
+  announce_many(right);
+  announce_many(plain, 0, 8);
   net.advance(100ms);
-  ASSERT_FALSE(net.route(customers.back(), prefix_of(plain, 200)));
+  EXPECT_TRUE(net.route(far, prefix_of(plain, 8)));
+  ASSERT_FALSE(net.route(customers.back(), prefix_of(right, 40)));
   const std::uint64_t waves = net.total().waves;
 
   net.advance(2s);
   EXPECT_GE(net.total().waves, waves + customers.size());
-  for (const RouterIndex customer : customers)
-    EXPECT_TRUE(net.route(customer, prefix_of(plain, 200)));
+  EXPECT_TRUE(net.route(far, prefix_of(right, 40)));
 }
 
 // Here a change of 40 rows is too small for a wave of its own.

@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "lab/scenario/scenario.hpp"
+#include "lab/run/least_work.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -70,16 +70,20 @@ class WaveStudy {
   }
 
   void run() {
-    fmt::print("{:<14} {:>7} {:>8} {:>7} {:>8} {:>8} {:>9} {:>9} {:>6} {:>8} {:>10}{}\n", "event",
-               "clean_s", "repair_s", "cpu_s", "turns", "writes", "messages", "prefixes", "waves",
+    fmt::print("{:<14} {:>7} {:>8} {:>7} {:>8} {:>8} {:>9} {:>9} {:>7} {:>6} {:>8} {:>10}{}\n", "event",
+               "clean_s", "repair_s", "cpu_s", "turns", "writes", "messages", "prefixes", "/fewest", "waves",
                "give_ups", "routes", options_.sends_probes ? "  probes: median, 99%" : "");
-    measure("cold start");
+    lab::Conditions conditions{scenario_};
+    measure("cold start", lab::least_work(std::nullopt, conditions));
     for (const lab::Event& event : scenario_.events) {
       if (event.verb == lab::Verb::check) crowd_.world().advance(Seconds{12});
       if (event.verb == lab::Verb::cut_member) cut_off({event.member});
       if (event.verb == lab::Verb::partition) cut_off(event.group);
       if (event.verb == lab::Verb::restore_member || event.verb == lab::Verb::heal) cut_off({});
-      if (event.only_silences()) measure(event.text.substr(0, event.text.find(' ')));
+      if (!event.only_silences()) continue;
+      const lab::Conditions before = conditions;
+      conditions.apply(event);
+      measure(event.text.substr(0, event.text.find(' ')), lab::least_work(before, conditions));
     }
   }
 
@@ -110,7 +114,7 @@ class WaveStudy {
   void look_at(RouterIndex index) {
     Router& router = *crowd_.router(index);
     if (options_.is_unordered)
-      router.rib().exporter().order().set_sizes({UINT32_MAX, UINT32_MAX, UINT32_MAX});
+      router.rib().exporter().order().set_sizes({UINT32_MAX, UINT32_MAX});
     std::uint64_t links = 0;
     for (const auto& neighbor : router.neighbors())
       links += neighbor->is_established() && !neighbor->is_suspect() ? 1 : 0;
@@ -152,7 +156,7 @@ class WaveStudy {
     return sum;
   }
 
-  void measure(std::string_view name) {
+  void measure(std::string_view name, const lab::LeastWork& least) {
     World& world = crowd_.world();
     const Counts before = count();
     const Instant start = last_change_ = now();
@@ -160,14 +164,15 @@ class WaveStudy {
       world.after(probe * between_probes, [this] { send_probe(); });
     while (now() < last_change_ + time_to_settle) world.advance(Milliseconds{100});
     const Counts after = count();
+    const auto prefixes = static_cast<double>(after.sent.prefixes - before.sent.prefixes);
     const auto routers = static_cast<double>(changes_.size());
     fmt::print(
-        "{:<14} {:>7.3f} {:>8.3f} {:>7.1f} {:>8} {:>8} {:>9} {:>8.1f}M {:>6.1f} {:>8} {:>10}", name,
+        "{:<14} {:>7.3f} {:>8.3f} {:>7.1f} {:>8} {:>8} {:>9} {:>8.1f}M {:>7.2f} {:>6.1f} {:>8} {:>10}", name,
         Fractional{last_change_ - start}.count(), Fractional{repair_}.count(),
         Fractional{work_until_clean_.busy - before.work.busy}.count(),
         work_until_clean_.turns - before.work.turns, work_until_clean_.writes - before.work.writes,
         after.sent.updates - before.sent.updates,
-        static_cast<double>(after.sent.prefixes - before.sent.prefixes) / 1e6,
+        prefixes / 1e6, prefixes / static_cast<double>(least.prefixes),
         static_cast<double>(after.waves - before.waves) / routers, after.give_ups - before.give_ups,
         after.routes);
     std::ranges::sort(delays_);

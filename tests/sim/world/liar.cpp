@@ -18,7 +18,10 @@ constexpr Duration time_of_whims = Seconds{30};
 void falsify_transcript(Conduct conduct, Stream& stream, std::size_t position) {
   for (Transcript::Statement& said : stream.transcript.under_way | std::views::reverse) {
     if (said.end <= position) break;
-    if (said.is_busy && conduct != Conduct::mute) said.is_busy = conduct == Conduct::stalling;
+    if (said.is_busy && conduct != Conduct::mute) {
+      said.is_busy = said.begins_wave = conduct == Conduct::stalling;
+      said.is_outside = false;
+    }
     if (conduct == Conduct::lying) continue;
     said.questions.clear();
     said.replies_to_questions &= conduct == Conduct::stalling;

@@ -94,7 +94,7 @@ TEST_F(OrderTest, GoodNewsFromAColleagueIsNotEchoed) {
   EXPECT_THAT(round_for(colleague), IsEmpty());
 }
 
-TEST_F(OrderTest, DoneWaitsForTheRoutesTheTableAndTheHolds) {
+TEST_F(OrderTest, DoneWaitsForTheRoutesAndTheTable) {
   order.hear(customer, {up});
   closed_after();
   round_for(provider);
@@ -104,25 +104,10 @@ TEST_F(OrderTest, DoneWaitsForTheRoutesTheTableAndTheHolds) {
   EXPECT_EQ(order.closed(), below);
   EXPECT_EQ(closed_after(), done);
   EXPECT_FALSE(order.after_round(provider, true));
-  order.set_unfinished(below);
+  order.set_has_news_in_store(true);
   EXPECT_THAT(round_for(provider), IsEmpty());
-  order.set_unfinished(done);
+  order.set_has_news_in_store(false);
   EXPECT_THAT(round_for(provider), ElementsAre(done));
-}
-
-TEST_F(OrderTest, NewsThatIsHeldForTheWayDownKeepsNoProviderWaiting) {
-  order.hear(customer, {up});
-  closed_after();
-  for (const Slot slot : {provider, colleague, other_customer}) round_for(slot);
-  order.hear(customer, {done});
-  closed_after();
-
-  order.set_unfinished(above);
-  EXPECT_THAT(round_for(provider), ElementsAre(done));
-  EXPECT_THAT(round_for(colleague), ElementsAre(above));
-  EXPECT_THAT(round_for(other_customer), IsEmpty());
-  order.set_unfinished(done);
-  EXPECT_THAT(round_for(other_customer), ElementsAre(done));
 }
 
 TEST_F(OrderTest, AWaveThatComesInOneReadIsMarkedOnlyWhereItHasRoutes) {
@@ -137,11 +122,11 @@ TEST_F(OrderTest, AWaveThatComesInOneReadIsMarkedOnlyWhereItHasRoutes) {
 TEST_F(OrderTest, OnlyALargeChangeStartsAWave) {
   const std::size_t large = Order::Sizes{}.large;
   for (int second = 0; second < 10; ++second) {
-    order.note_change({large, below});
+    order.starts_wave(customer, {large, below});
     EXPECT_EQ(order.closed(), done);
     closed_after(1s);
   }
-  order.note_change({large + 1, below});
+  order.starts_wave(customer, {large + 1, below});
   EXPECT_EQ(closed_after(), below);
   EXPECT_EQ(closed_after(due - now), done);
 }
@@ -159,23 +144,54 @@ TEST_F(OrderTest, AFirstTableIsJudgedByItsPrefixesAndALaterOneByItsRows) {
 }
 
 TEST_F(OrderTest, AWaveEndsWithTheLastSessionThatWouldWaitForIt) {
-  order.note_change({100'000, below});
+  order.starts_wave(customer, {100'000, below});
   for (const Slot slot : {customer, other_customer, peer, provider, colleague}) order.remove(slot);
   EXPECT_EQ(closed_after(), done);
 }
 
 TEST_F(OrderTest, AChangeThatNeverEndsIsPassedOn) {
-  EXPECT_LE(time_closed(60s, [this] { order.note_change({100'000, below}); }), 1s);
+  EXPECT_LE(time_closed(60s, [this] { order.starts_wave(customer, {100'000, below}); }), 1s);
 }
 
-TEST_F(OrderTest, AFloodOfLoneChangesCeasesToPass) {
-  unsigned passed = 0;
-  time_closed(5s, [&] {
-    for (int row = 0; row < 10; ++row) passed += order.admits_lone_row() ? 1 : 0;
-  });
-  EXPECT_LT(passed, 2 * Order::Sizes{}.lone);
+TEST_F(OrderTest, AWaveThatBeginsHereTakesOnlyTheChangesOfItsCause) {
+  EXPECT_TRUE(order.starts_wave(customer, {100'000, below}));
+  EXPECT_FALSE(order.starts_wave(other_customer, {2000, below}));
+  EXPECT_TRUE(order.starts_wave(customer, {1, below}));
+}
+
+TEST_F(OrderTest, RoutesAreAWavesOnlyWhileWeWaitForTheirSenderAndItSaysSo) {
+  order.hear(customer, {up});
+  EXPECT_TRUE(order.sends_wave(customer));
+  order.hear(customer, {.stage = up, .is_outside = true});
+  EXPECT_FALSE(order.sends_wave(customer));
+  order.hear(customer, {up});
+  closed_after(2s);
+  EXPECT_FALSE(order.sends_wave(customer));
+}
+
+TEST_F(OrderTest, ShortWavesDoNotAddUpToAnExcuse) {
+  order.hear(customer, {up});
+  const auto short_wave = [this] {
+    order.hear(other_customer, {up});
+    order.note_input(other_customer, 1000);
+    order.hear(other_customer, {done});
+  };
+  const Duration sum = time_closed(60s, short_wave);
+  EXPECT_GT(sum, 1s);
+  EXPECT_LE(sum, 2s);
+}
+
+TEST_F(OrderTest, OneThatWeHaveGivenUpIsNotWaitedForUntilItHasBeenDone) {
+  order.hear(customer, {up});
   closed_after(1s);
-  EXPECT_TRUE(order.admits_lone_row());
+  closed_after(5s);
+  order.hear(provider, {down});
+  order.note_input(provider, 1000);
+  EXPECT_EQ(closed_after(10ms), above);
+
+  order.hear(customer, {done});
+  order.hear(customer, {up});
+  EXPECT_EQ(closed_after(10ms), below);
 }
 
 TEST_F(OrderTest, NothingThatANeighborSaysOrSendsProlongsTheWait) {
@@ -213,16 +229,28 @@ TEST_F(OrderTest, TwoNeighborsThatExcuseEachOtherKeepNoGateClosedForEver) {
   const auto deliver = [this] {
     for (const Slot slot : {customer, other_customer}) order.note_input(slot, 1000);
   };
-  for (unsigned round = 0; round < 3; ++round) {
-    time_closed(10'100ms, deliver);
-    EXPECT_EQ(time_closed(3800ms, deliver), 0s);
-    time_closed(100ms, deliver);
-  }
+  const Duration sum = time_closed(60s, deliver);
+  EXPECT_GT(sum, 2s);
+  EXPECT_LE(sum, 10s);
+}
+
+TEST_F(OrderTest, NorDoNeighborsThatTakeTurns) {
+  constexpr Slot first = 10;
+  constexpr Slot count = 8;
+  for (Slot slot = first; slot < first + count; ++slot) order.add(slot, Relationship::customer);
+  unsigned step = 0;
+  const auto take_turns = [&] {
+    const unsigned turn = step++ / 50;
+    order.hear(first + turn % count, {up});
+    order.hear(first + (turn + count - 1) % count, {done});
+  };
+  EXPECT_GT(time_closed(10'100ms, take_turns), 9s);
+  EXPECT_EQ(time_closed(3800ms, take_turns), 0s);
 }
 
 TEST_F(OrderTest, OnDistantLinksOnlyAChangeThatLastsStartsAWave) {
   order.note_round_trip(20ms);
-  const auto change = [this] { order.note_change({100'000, below}); };
+  const auto change = [this] { order.starts_wave(customer, {100'000, below}); };
   EXPECT_EQ(time_closed(1900ms, change), 0s);
   closed_after(2s);
   order.begin_transfer(provider, {.rows = 4000, .prefixes = 4000});

@@ -23,7 +23,7 @@ TEST(MarkerRecord, HasAPlaceForEachField) {
            {{.stage = Stage::below, .hops = 255}, {19, 0, 255, 0}},
            {{.stage = Stage::up, .has_losses = true}, {19, 2, 0, 1}},
            {{.abstains = true}, {19, 6, 0, 2}},
-           {{.stage = Stage::above, .ends_lone = true}, {19, 3, 0, 4}}}) {
+           {{.stage = Stage::above, .is_outside = true}, {19, 3, 0, 4}}}) {
     Buffer out;
     encode({.kind = RecordKind::marker, .marker = marker}, out);
     EXPECT_THAT(out.bytes(), testing::ElementsAreArray(bytes));
