@@ -67,6 +67,7 @@ void Gates::merged(RowId row, RowId into) {
   for (RowSet& stopped : stopped_) {
     if (stopped.remove(row) && into != no_row) stopped.add(into);
   }
+  if (!of_wave_.has(row)) of_wave_.remove(into);
   causes_.clear();
   for (RowSet* set : {&of_wave_, &was_from_below_}) set->remove(row);
 }

@@ -65,8 +65,7 @@ class Gates : private RowFollower {
 
   void split(RowId from, RowId to) override;
   [[nodiscard]] bool may_merge(RowId row, RowId into) const override {
-    return was_from_below_.has(row) == was_from_below_.has(into) &&
-           of_wave_.has(row) == of_wave_.has(into);
+    return was_from_below_.has(row) == was_from_below_.has(into);
   }
   void merged(RowId row, RowId into) override;
 
