@@ -137,6 +137,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   void hear_marker(Socket& socket, const Transcript::Statement& statement);
   void excuse_others(const Transcript& delivering) const;
   void note_provenance(const Prefix& prefix);
+  void count_change(const Prefix& prefix);
   void check_done(const LiveSession& session, std::uint8_t stage) const;
   [[nodiscard]] bool is_let_pass(const Prefix& prefix) const;
   [[nodiscard]] Instant end_of_gates(const Prefix& prefix) const;
@@ -241,6 +242,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   ByPrefix<Instant> brought_at_;       // by a wave, since their last changes
   std::set<Prefix> of_wave_;           // their last changes may be a wave's
   std::deque<Instant> other_changes_;  // the recent ones
+  ByPrefix<Instant> counted_at_;       // among those
   std::vector<Prefix> just_changed_;   // at the last of those times, and not yet of a wave
   mutable Instant gates_ended_at_;  // as last worked out
   std::uint64_t last_resorts_ = 0;

@@ -43,6 +43,8 @@ void Monitor::hear_marker(Socket& socket, const Transcript::Statement& statement
   if (statement.end <= transcript.end_of_wave) {
     for (const Prefix& prefix : statement.prefixes) brought_at_[prefix] = witness_.world.now();
     of_wave_.insert(statement.prefixes.begin(), statement.prefixes.end());
+  } else {
+    for (const Prefix& prefix : statement.prefixes) count_change(prefix);
   }
   if (statement.is_busy) transcript.heard_outside = statement.is_outside;
   if (statement.is_busy && *statement.is_busy != was_busy) {
@@ -74,10 +76,16 @@ void Monitor::note_provenance(const Prefix& prefix) {
   const Instant brought_at = std::exchange(brought_at_.try_emplace(prefix, never).first->second, never);
   if (brought_at == now) return;
   if (brought_at == never) of_wave_.erase(prefix);
+  count_change(prefix);
+}
+
+// What is read counts even if the route stays.
+void Monitor::count_change(const Prefix& prefix) {
+  const Instant now = witness_.world.now();
   if (other_changes_.empty() || other_changes_.back() != now) just_changed_.clear();
-  other_changes_.push_back(now);
+  if (std::exchange(counted_at_[prefix], now) != now) other_changes_.push_back(now);
   just_changed_.push_back(prefix);
-  while (other_changes_.front() < now - memory_of_a_large_change - worst_lag_)
+  while (!other_changes_.empty() && other_changes_.front() < now - memory_of_a_large_change - worst_lag_)
     other_changes_.pop_front();
   if (other_changes_.size() <= router_.output().order().sizes().large) return;
   of_wave_.insert(just_changed_.begin(), just_changed_.end());
