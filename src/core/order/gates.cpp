@@ -21,10 +21,16 @@ void Gates::note_cause(const Decision& decision) {
   change.first = std::min(change.first, goes_up ? Stage::below : Stage::above);
 }
 
+// Its next change takes the wave's news along. If that passed, it would pass every later router too.
+bool Gates::is_stopped(RowId row) const {
+  return of_wave_.has(row) &&
+         std::ranges::any_of(stopped_, [row](const RowSet& rows) { return rows.has(row); });
+}
+
 void Gates::review(std::span<const Decision> decisions, const RowSet& brought) {
   for (const auto [row, before, after] : decisions) {
     if (before == after) continue;
-    if (brought.has(row)) {
+    if (brought.has(row) || is_stopped(row)) {
       of_wave_.add(row);
     } else {
       of_wave_.remove(row);

@@ -69,6 +69,7 @@ class Gates : private RowFollower {
   }
   void merged(RowId row, RowId into) override;
 
+  [[nodiscard]] bool is_stopped(RowId row) const;
   void note_cause(const Decision& decision);
 
   const Table& table_;

@@ -19,7 +19,7 @@ SlotMask Outbox::could_loop_with(RowId row) const {
 // deadline passes every gate.
 void Outbox::stop_at_gates(RowId row, Ruling& ruling) {
   if (!gates_.of_wave().has(row)) {
-    stopped_.growing |= ruling.announce & ~holdings_[row].holders;
+    if ((ruling.announce & ~holdings_[row].holders) != 0) stopped_.adding.add(row);
     return;
   }
   SlotMask due = ruling.announce;
@@ -107,7 +107,13 @@ Instant Outbox::watch_stopped_answers(Instant now) {
 }
 
 // An unrelated route waits for no wave, but must not take them past their prefix limits either.
+// The `recipients` had no room for a lone one. For longer runs of them, no room is counted.
 void Outbox::pass_withdrawals(SlotMask recipients) {
+  if (!stopped_.adding.empty()) {
+    std::exchange(stopped_.adding, {}).for_each([&](RowId row) {
+      recipients |= holdings_[row].owed & ~holdings_[row].holders;
+    });
+  }
   recipients &= stopped_.losers;
   if (recipients == 0) return;
   stopped_.losers &= ~recipients;

@@ -71,11 +71,12 @@ void Monitor::excuse_others(const Transcript& delivering) const {
 }
 
 // A change is a wave's if a busy neighbor has brought it, or if it is among so many as to start one.
+// A prefix that is waiting already goes on with that.
 void Monitor::note_provenance(const Prefix& prefix) {
   const Instant now = witness_.world.now();
   const Instant brought_at = std::exchange(brought_at_.try_emplace(prefix, never).first->second, never);
   if (brought_at == now) return;
-  if (brought_at == never) of_wave_.erase(prefix);
+  if (brought_at == never && end_of_gates(prefix) < now) of_wave_.erase(prefix);
   count_change(prefix);
 }
 

@@ -20,8 +20,8 @@ constexpr Duration longest_back_off = Milliseconds{4010};
 
 void Monitor::note_installation(const Prefix& prefix) {
   const Instant now = witness_.world.now();
-  last_change_ = now;
   note_provenance(prefix);
+  last_change_ = now;
   unsigned& changes = changes_in_a_row_[prefix];
   changes = now - std::exchange(installed_at_[prefix], now) > memory_of_a_change ? 1 : changes + 1;
 }

@@ -449,6 +449,20 @@ TEST_F(Bystander, RoutesFromStandardBgpNeverWait) {
   EXPECT_LT(time_until([&] { return net.route(top, prefix_of(plain, many)).has_value(); }), 50ms);
 }
 
+TEST_F(Bystander, TakesNoNeighborPastItsLimitWhileWithdrawalsWait) {
+  announce_many(right, 0, many);
+  net.edit(top, carrier).max_prefixes = many + 10;
+  net.settle();
+  stall(left);
+  net.node(right).withdraw_all();
+  net.advance(100ms);
+  ASSERT_TRUE(net.route(top, prefix_of(right, 1)));
+
+  EXPECT_LT(time_for_many(shop), 1s);
+  net.settle();
+  EXPECT_EQ(net.tally(top).sessions_lost, 0);
+}
+
 TEST_F(Bystander, GetsItsBackupFromAColleagueThatWaits) {
   const RouterIndex colleague = net.add_router(Asn{100});
   const RouterIndex stub = net.add_router(Asn{900});
