@@ -1,5 +1,28 @@
 # Ordered repair: one wave
 
+**This is a patch, [experiments/ordered-repair.patch](experiments/ordered-repair.patch), and it has not landed.** The files that are named below exist only once it is applied.
+Its tester refused the second form. The third mends most of those finds in the simulator, but no tester has seen it. [What is left](#what-is-left-before-it-can-land) is at the end.
+
+| form | what waits | how long | its figures are under |
+| --- | --- | --- | --- |
+| first | every change of more than 16 rows | while any other neighbor delivers, and 2 s more | "Options of the first form" |
+| with reports | the same | while neighbors report progress, up to 40 s | "With reports" and "Decisions", and in [where the time goes](where-the-time-goes.md) |
+| second (62eb3c8e) | the same | as the first, but 10 s at most | "The second form" |
+| **third, which is the patch** | only the wave's own rows | while neighbors deliver the same wave, and 2 s more | "The third form" |
+
+## The tester's finds
+
+| | find | in the third form |
+| --- | --- | --- |
+| 1, 4 | Two busy neighbors, or six in turn, kept the gates closed for ever | Bounded by 10 s, and only a wave's rows wait |
+| 2, 3 | A drain sent no tags in a wave, and a leaving aggregate left a gap | Mended in the second form: such a router abstains |
+| 5, 8 | One stuck neighbor beside honest churn cost 10 s in every 14 | Mended. In the stories it costs under 2 s, once |
+| 6 | With 40% of the routers on e0211dd8, a partition took 2.5 s for 0.7 | **Not known.** The likely cause is gone, since "done" waits for no hold, but that mesh has not been run |
+| 7 | An unrelated failover had no route for 9.6 s | Mended: under 0.1 s in the story, against 9 s. A failover that is large enough to be a wave still waits |
+| 9 | Two iBGP routers sent each other the same packets for 9.8 s | Mended for changes of any size, and for two peers: under 0.05 s in the stories, against 9 s |
+
+The `Bystander` stories cover 5, 7, 8 and 9. Eight of them were run on the second form, and all eight failed there.
+
 ## The problem
 
 On crowded hosts, routers announce up to four times what they must, in thousands of tiny turns. A prototype showed that a router can wait until all who come before it are done, and then announce once.
@@ -14,7 +37,7 @@ A first full version, called *the first form* below, bounded each wait by 2 s. I
 | part | where | job |
 | --- | --- | --- |
 | `Order` | `core/order/order.*` | which stages are closed, how long to wait, and what each neighbor is told. It knows no route |
-| `Gates` | `core/order/gates.*` | which rows are lone, which start a wave, and at which stage each waits |
+| `Gates` | `core/order/gates.*` | which rows are a wave's, which start one, and at which stage each waits |
 | the glue | `core/output/{marker_writer,outbox_order,exporter_order}.*` | markers round each round; one call in `rule_on`; stopped answers and withdrawals |
 | MARKER | record 19, feature bit 4 of the `KRFT` capability | stage, hops and flags, in 4 bytes. The catalog capability stays at version 3 |
 | the checks | `tests/sim/model/monitor_order.cpp`, `tests/sim/stories/order_test.cpp`, `tests/unit/order`, `tests/system/catalogs/test_waves.py` | |
@@ -22,16 +45,18 @@ A first full version, called *the first form* below, bounded each wait by 2 s. I
 
 A router's whole state in a wave is one number, the first stage that is closed. A marker carries that number, rounded to what matters to its receiver.
 
-**What starts a wave.** More than 2,048 rows change within about a second, or a table of that many rows is sent. A router's first table to a neighbor needs only 257 prefixes.
+**What starts a wave.** One neighbor, or links that fail together, change more than 2,048 rows within about a second, or a table of that many rows is sent. A router's first table to a neighbor needs only 257 prefixes.
 If a neighbor is a round trip of 1 ms or more away, such changes must also have kept coming for 100 round trips. The router where a wave begins waits until 30 ms and three round trips have passed without one, and 0.5 s at most.
 
-**What passes.** An event of up to 16 rows is *lone*, up to 64 rows a second. Inside a wave the sender marks its lone routes, since a wave also arrives in small pieces. NAME records pass too.
+**What waits.** A row waits only if it is a wave's: a busy neighbor for which we are waiting sent it as such, or its cause began our own wave, or it is waiting already. Everything else passes, and a marker ahead of it says so. NAME records pass too.
+A row that is held or stays leaves the wave, so "done" waits for no question. A withdrawal passes to iBGP neighbors once we use the route of one of them, and to a peer or provider whose route has replaced a customer's.
 
 **How long a router waits.** It has 1 s of *patience* for each neighbor. That runs down only when no *other* neighbor has sent routes of a wave for 0.9 s.
-Neighbors can so excuse each other, or take turns. A router therefore waits 10 s at most, and then for nobody for 4 s.
+A neighbor that became busy after the gates closed excuses so much less, and so nothing if it came 0.9 s later. One that we have given up is not waited for again until it has said "done".
+Several neighbors can still excuse each other, or take turns. A router therefore waits 10 s at most, and then for nobody for 4 s.
 
 **Who has no part.** Sessions without the feature, siblings and route servers are never waited for. A router with reflector clients, or that sends further paths, *abstains* and says so. So does one that is draining a session or withdrawing an aggregate, since timers run on those. Backups from all these are held as before, and so are those of a neighbor on which we have given up.
-All recipients wait behind our gates, though, whatever their make.
+A wave's rows wait for all recipients, though, whatever their make.
 
 `src/core/order/README.md` has the invariants.
 
@@ -49,7 +74,46 @@ The machine was very busy with compilers, so **trust the counts**. Equal real ru
 
 The simulator's cores are plain queues, which batch input as well as the daemon's yield does at its best. So it shows no trickle, and its processor time shows no gain from the order. Use it for idle meshes and for counts of messages.
 
-## Today
+## The third form
+
+These are single runs of `kestrel-sim waves --cores 2 --slowness 3 --delay 0.1`, with 200 routers. Small changes to the code move the counts by up to a tenth.
+Cells are thousands of messages, and then prefixes against the fewest. The fewest of a heal counts whole tables even on sessions that had not ended, so compare those only along a row.
+
+| | no order | second form | third form |
+| --- | --- | --- | --- |
+| tiered: cold start | 188; 1.27 | 88; 1.17 | 85; 1.15 |
+| partition | 303; 1.46 | 222; 1.43 | 268; 1.44 |
+| heal | 203; 1.56 | 102; 1.14 | 144; 1.17 |
+| dense: cold start | 469; 1.19 | 207; 1.19 | 197; 1.18 |
+| partition | 390; 1.15 | 386; 1.25 | 383; 1.15 |
+| heal | 273; 1.47 | 251; 1.45 | 260; **1.55** |
+| filtering chain: cold start | 2,412; 1.68 | 1,278; 1.27 | 1,578; 1.42 |
+| partition | 965; 1.80 | 1,140; 2.51 | 924; **1.88** |
+| heal | 2,166; 2.34 | 1,302; 1.46 | 1,992; 2.07 |
+
+The tiered mesh is `--prefixes 60000 --heavy-tail --multi-origin 0.3 --seed 33`, and the dense one `--prefixes 100000 --heavy-tail --multi-origin 0.06 --seed 21`. The chain is `--members 64 --prefixes 50000 --seed 58`, with filters as above.
+
+**Provenance costs much of the gain in heals.** A row that has once left the wave passes every later router, unless enough such rows come from one neighbor to start another. Rows leave through small tables and waits that are given up.
+With `--probes`, the chain's cold start sent 2,239 thousand messages, against 2,760 without order and 1,321 in the second form. Its heal then gained nothing. Why unrelated changes cost so much was not traced.
+
+The slowest 1% of unrelated changes in the chain's partition took 1.5 s, against 1.6 without order and 5.7 in the second form. In cold starts they took 4.7 to 6.8 s, against 2.3 to 3.7 without order. Those likely travel inside first tables.
+
+Each of these changed one rule of an earlier draft, in which a waiting row's next change could pass. Cells are thousands of messages in the filtering chain.
+
+| rule | cold start | heal | taken |
+| --- | --- | --- | --- |
+| the draft, two builds | 2,330 | 2,370–2,580 | |
+| **a row that is waiting stays in its wave** | 1,604 | 2,009 | yes |
+| so does every row that the wave has changed | 1,748 | 2,370 | no |
+| any table that is sent in a wave is part of it | 2,137 | 2,027 | no: a returning link is an unrelated change |
+| both of the last two | 1,584 | 1,626 | no, but it is the best way to regain the heal |
+| all that a busy neighbor sends waits, however it is marked | 1,583 | 2,265 | no: that is find 7 at the next router |
+| a neighbor that was given up can be excused again | 2,002 | 2,195 | no: find 8 |
+| later waves excuse in full | 2,105 | 2,241 | no: find 5 |
+| withdrawals that could end a loop wait too | 2,005 | 2,334 | no: find 9 |
+| all neighbors' changes count together towards a wave | 2,308 | 2,305 | no |
+
+## The second form
 
 Real daemons ran the filtering chain of 200, with `--members 64 --seed 58`, on one core of a very busy machine. Cells give two runs without the order, and then four of 62eb3c8e.
 
@@ -63,7 +127,7 @@ Both runs without the order had two late withdrawals. The four with it had none,
 
 ## With reports
 
-These figures are from before [reports](#reports) were taken out and waits were limited to 10 s. They overstate today's gain in any wave that lasts longer than about 2 s.
+These figures are from before [reports](#reports) were taken out and waits were limited to 10 s. They overstate the gain of the later forms.
 
 **Crowded.** Real daemons on one core, which is three to four times the load that the lab allows. The meshes of 200 have `--seed 58`, and the chain `--members 64`. The chain of 320 has `--members 80 --seed 77`.
 Cells give the daemon without the order, and then with it. Each ran twice, but the unordered chain of 320 once. Every promise held in all of them, with no reset and no withdrawal of last resort.
@@ -158,7 +222,7 @@ A router that holds a backup from an old provider asks about it. The question ca
 | a hold on a backup from above does not delay "done" to providers and peers | 0.7, 2.5, 2.5 |
 | and no route stays in a wave | 0.7, 0.7, 2.5, 3.5 |
 
-So **it is not mended.** The first change ends one such cycle, which a story shows. The second has no test, and these runs show no gain from it. The remaining cycle was not traced.
+So the second form did not mend it, and the remaining cycle was not traced. The third has neither change. It takes every held row out of the wave instead, which should end all such cycles.
 
 ### The partition's extra prefixes
 
@@ -254,6 +318,7 @@ A wave follows the longest chain of providers, at two or three links for each AS
 ## What failed, and wrong guesses
 
 - I expected a threshold of size to satisfy the idle mesh. It only moves the cost to larger events.
+- Judging what is unrelated by its size made failovers wait and routers loop. Only its cause tells.
 - I expected the bound to cost little, and it did in events of a few seconds. Its cost grows with the length of the wave.
 - Names were first written when a row was stopped, outside any round. The monitor caught a catalog being shown to a neighbor after its route had gone.
 - A recipient whose buffer was not empty at the start of a round missed its "busy", and no later turn made up for it.
@@ -264,15 +329,18 @@ A wave follows the longest chain of providers, at two or three links for each AS
 - With 100 ms links, "done" came by a short way before "busy" by a longer one, and one loss made 2,400 waves on 84 sessions. Hence the three round trips of gathering.
 - Holding back all answers to a neighbor with stopped rows, and saying nothing, failed the monitor's check of questions.
 
-## What is left
+## Known limits
 
-- The targets of the largest meshes are missed. Their cores are 90 to 99% busy, with no function above 2% of the filtering chain's profile, so what remains is work for each route and not waiting.
-- **The cold start of a chain of 1,000 on 8 cores is 10 to 20% slower** than without the order, and so are its carrier's cut and, by 6%, the partition with many origins. [Where the time goes](where-the-time-goes.md) has those runs.
-  A chain of 200 took 108 to 133 turns for each daemon, against 75 to 86. Its profile has no one cause: naming stopped routes is 1.5%, and the gates 1%. First announcements are cheap by name, so there is little for the order to save.
-- Output's rule 6, `crowding` and the holds stay. Standard BGP, distant links and neighbors that abstain have no wave, and rely on them. Removing them was not tried.
-- An unrelated change of more than 16 rows waits at closed gates. So does a lone one at the next router, if it left late after a hold or the kernel.
+- The targets of the largest meshes were missed even with reports. Their cores were 90 to 99% busy, with no function above 2% of the profile, so what remains is work for each route.
+- With reports, the cold start of a chain of 1,000 on 8 cores was 10 to 20% slower than without the order. First announcements are cheap by name, so there is little for the order to save.
+- Output's rule 6, `crowding` and the holds stay. Standard BGP, distant links and neighbors that abstain have no wave, and rely on them.
+- A large failover, or any change to a row that is waiting, can wait for another wave: 2 s for one stuck neighbor, and 10 s for several. A loop of three or more ASes can last as long.
+- An unrelated backup is held until its question is answered, and that answer waits if rows of the same path are stopped.
 - A cycle of providers is not detected.
-- The monitor takes the router's word for which changes are lone, and does not know the limit of 10 s.
-- One stuck neighbor costs up to 10 s, and not 2, while another keeps sending waves.
-- An unrelated failover of more than 16 rows waits too. A router whose colleague has the backup, and is in a wave, had no route for 9.6 s, against 0.02 s without the order.
-- Never run: 10,000 daemons, several machines, and real daemons on crowded cores with delayed links under today's rule.
+
+## What is left before it can land
+
+1. Run the system tests and the history check on the third form. `test_waves.py` and `test_endless_waves.py` were written for the second, and some expect an unrelated change to wait.
+2. Have a tester repeat finds 1 to 9 on real daemons, above all the mixed mesh of find 6.
+3. Measure the third form among 1,000 and 2,400 daemons. If heals gain as little there as in the simulator's chain, let tables join a running wave, or do not land it.
+4. Have someone else read the monitor's changes. It takes the router's word for which rows "done" may leave behind, judges a wave's start by all neighbors' changes together, and does not know the limit of 10 s.

@@ -1,6 +1,6 @@
 # A reading of the checks that ordered repair changed
 
-A model that wrote none of these changes read them, up to and including 62eb3c8e.
+A model that wrote none of these changes read them, up to and including 62eb3c8e. That is the second form of [a patch that has not landed](ordered-repair.md). The third form changed the monitor again, and nobody else has read that.
 
 ## Looser
 
