@@ -21,7 +21,8 @@ void Gates::note_cause(const Decision& decision) {
   change.first = std::min(change.first, goes_up ? Stage::below : Stage::above);
 }
 
-// Its next change takes the wave's news along. If that passed, it would pass every later router too.
+// Its next change takes the wave's news along. If that passed, it would pass every later router
+// too.
 bool Gates::is_stopped(RowId row) const {
   return of_wave_.has(row) &&
          std::ranges::any_of(stopped_, [row](const RowSet& rows) { return rows.has(row); });

@@ -249,8 +249,9 @@ Instant Order::run(bool is_decided) {
 }
 
 bool Order::owes_done() const {
-  return std::ranges::any_of(
-      parties_, [](const Party& party) { return party.told.stage != done || party.lowest != done; });
+  return std::ranges::any_of(parties_, [](const Party& party) {
+    return party.told.stage != done || party.lowest != done;
+  });
 }
 
 void Order::review_debts() {

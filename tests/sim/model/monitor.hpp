@@ -244,7 +244,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   std::deque<Instant> other_changes_;  // the recent ones
   ByPrefix<Instant> counted_at_;       // among those
   std::vector<Prefix> just_changed_;   // at the last of those times, and not yet of a wave
-  mutable Instant gates_ended_at_;  // as last worked out
+  mutable Instant gates_ended_at_;     // as last worked out
   std::uint64_t last_resorts_ = 0;
 };
 

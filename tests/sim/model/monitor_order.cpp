@@ -70,11 +70,12 @@ void Monitor::excuse_others(const Transcript& delivering) const {
   }
 }
 
-// A change is a wave's if a busy neighbor has brought it, or if it is among so many as to start one.
-// A prefix that is waiting already goes on with that.
+// A change is a wave's if a busy neighbor has brought it, or if it is among so many as to start
+// one. A prefix that is waiting already goes on with that.
 void Monitor::note_provenance(const Prefix& prefix) {
   const Instant now = witness_.world.now();
-  const Instant brought_at = std::exchange(brought_at_.try_emplace(prefix, never).first->second, never);
+  const Instant brought_at =
+      std::exchange(brought_at_.try_emplace(prefix, never).first->second, never);
   if (brought_at == now) return;
   if (brought_at == never && end_of_gates(prefix) < now) of_wave_.erase(prefix);
   count_change(prefix);
@@ -86,7 +87,8 @@ void Monitor::count_change(const Prefix& prefix) {
   if (other_changes_.empty() || other_changes_.back() != now) just_changed_.clear();
   if (std::exchange(counted_at_[prefix], now) != now) other_changes_.push_back(now);
   just_changed_.push_back(prefix);
-  while (!other_changes_.empty() && other_changes_.front() < now - memory_of_a_large_change - worst_lag_)
+  while (!other_changes_.empty() &&
+         other_changes_.front() < now - memory_of_a_large_change - worst_lag_)
     other_changes_.pop_front();
   if (other_changes_.size() <= router_.output().order().sizes().large) return;
   of_wave_.insert(just_changed_.begin(), just_changed_.end());

@@ -37,8 +37,8 @@ void Monitor::check_withdrawal_may_wait(const LiveSession& session, const Prefix
 void Monitor::check_route_may_wait(const LiveSession& session, const Prefix& prefix,
                                    const Transcript::Told& told) const {
   if (!witness_.checks_waits) return;
-  Instant since = std::max(
-      {changed_at_.at(prefix), session.socket->out.blocked_at, running_since_, end_of_gates(prefix)});
+  Instant since = std::max({changed_at_.at(prefix), session.socket->out.blocked_at, running_since_,
+                            end_of_gates(prefix)});
   // New rules can put a route out of date that has not changed for long.
   if (told.stale_since != never)
     since = std::max(since, std::min(told.stale_since, reconfigured_at_));

@@ -70,9 +70,10 @@ class WaveStudy {
   }
 
   void run() {
-    fmt::print("{:<14} {:>7} {:>8} {:>7} {:>8} {:>8} {:>9} {:>9} {:>7} {:>6} {:>8} {:>10}{}\n", "event",
-               "clean_s", "repair_s", "cpu_s", "turns", "writes", "messages", "prefixes", "/fewest", "waves",
-               "give_ups", "routes", options_.sends_probes ? "  probes: median, 99%" : "");
+    fmt::print("{:<14} {:>7} {:>8} {:>7} {:>8} {:>8} {:>9} {:>9} {:>7} {:>6} {:>8} {:>10}{}\n",
+               "event", "clean_s", "repair_s", "cpu_s", "turns", "writes", "messages", "prefixes",
+               "/fewest", "waves", "give_ups", "routes",
+               options_.sends_probes ? "  probes: median, 99%" : "");
     lab::Conditions conditions{scenario_};
     measure("cold start", lab::least_work(std::nullopt, conditions));
     for (const lab::Event& event : scenario_.events) {
@@ -113,8 +114,7 @@ class WaveStudy {
 
   void look_at(RouterIndex index) {
     Router& router = *crowd_.router(index);
-    if (options_.is_unordered)
-      router.rib().exporter().order().set_sizes({UINT32_MAX, UINT32_MAX});
+    if (options_.is_unordered) router.rib().exporter().order().set_sizes({UINT32_MAX, UINT32_MAX});
     std::uint64_t links = 0;
     for (const auto& neighbor : router.neighbors())
       links += neighbor->is_established() && !neighbor->is_suspect() ? 1 : 0;
@@ -167,12 +167,13 @@ class WaveStudy {
     const auto prefixes = static_cast<double>(after.sent.prefixes - before.sent.prefixes);
     const auto routers = static_cast<double>(changes_.size());
     fmt::print(
-        "{:<14} {:>7.3f} {:>8.3f} {:>7.1f} {:>8} {:>8} {:>9} {:>8.1f}M {:>7.2f} {:>6.1f} {:>8} {:>10}", name,
-        Fractional{last_change_ - start}.count(), Fractional{repair_}.count(),
+        "{:<14} {:>7.3f} {:>8.3f} {:>7.1f} {:>8} {:>8} {:>9} {:>8.1f}M {:>7.2f} {:>6.1f} {:>8} "
+        "{:>10}",
+        name, Fractional{last_change_ - start}.count(), Fractional{repair_}.count(),
         Fractional{work_until_clean_.busy - before.work.busy}.count(),
         work_until_clean_.turns - before.work.turns, work_until_clean_.writes - before.work.writes,
-        after.sent.updates - before.sent.updates,
-        prefixes / 1e6, prefixes / static_cast<double>(least.prefixes),
+        after.sent.updates - before.sent.updates, prefixes / 1e6,
+        prefixes / static_cast<double>(least.prefixes),
         static_cast<double>(after.waves - before.waves) / routers, after.give_ups - before.give_ups,
         after.routes);
     std::ranges::sort(delays_);

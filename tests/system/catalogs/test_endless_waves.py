@@ -1,4 +1,4 @@
-"""Neighbors that keep a wave going together hold up no other route for ever, and no drain."""
+"""Neighbors that keep a wave going together hold up no route for ever, and no drain."""
 
 import contextlib
 import itertools
@@ -14,8 +14,8 @@ from harness.speaker import Speaker, start_with
 from harness.waiting import wait_equal
 
 BUSY, DONE = (catalogs.message(catalogs.marker(stage)) for stage in (0, 6))
-TOO_MANY_TO_PASS = range(300)
-PREFIXES = {tables.prefix(index) for index in TOO_MANY_TO_PASS}
+INDEXES = range(300)
+PREFIXES = {tables.prefix(index) for index in INDEXES}
 NO_NEWS = tables.withdrawals(range(1000, 1100))
 
 
@@ -29,12 +29,14 @@ class Hub:
         for customer in self.restless:
             customer.capabilities += catalogs.CAPABILITY + catalogs.MARKERS
             customer.attach(self.kestrel, "customer")
-        self.quiet = Speaker(network, 64510).attach(self.kestrel, "customer")
+        self.quiet = Speaker(network, 64510, extended_messages=True)
+        self.quiet.capabilities += catalogs.CAPABILITY + catalogs.MARKERS
+        self.quiet.attach(self.kestrel, "customer")
         self.provider = Speaker(network, 64511).attach(self.kestrel, "provider", name="carrier")
         start_with(self.kestrel, *self.restless, self.quiet, self.provider)
 
     def deliver(self) -> None:
-        self.quiet.send(tables.announcements(self.quiet, TOO_MANY_TO_PASS, per_set=1))
+        self.quiet.send(BUSY + tables.announcements(self.quiet, INDEXES, per_set=1) + DONE)
         wait_equal(lambda: set(self.provider.routes()), PREFIXES)
 
     def send_together(self, _step: int) -> None:
@@ -67,7 +69,7 @@ def repeating(act: Callable[[int], None]) -> Iterator[None]:
 
 
 @pytest.mark.parametrize("conduct", [Hub.send_together, Hub.take_turns])
-def test_a_bystanders_routes_go_out(network: Network, conduct: Callable[[Hub, int], None]) -> None:
+def test_another_waves_routes_go_out(network: Network, conduct: Callable[[Hub, int], None]) -> None:
     hub = Hub(network)
 
     with repeating(lambda step: conduct(hub, step)):
