@@ -13,7 +13,11 @@ void Gates::note_cause(const Decision& decision) {
       (!table_.sources[loser].is_usable() || !table_.is_eligible(table_.offer_of(loser, row)));
   const Slot source = is_loss || after == OfferId::none ? loser : winner;
   if (!order_.takes_part(source)) return;
-  auto& [change, rows] = causes_[table_.sources[source].is_usable() ? source : Order::failed_links];
+  // A heal comes in pieces from many neighbors, and no packet is lost while it waits.
+  const bool is_good_news = before == OfferId::none || (table_.sources[loser].is_steady() &&
+                                                        table_.offer_of(loser, row) == before);
+  const Slot of_bad_news = table_.sources[source].is_usable() ? source : Order::failed_links;
+  auto& [change, rows] = causes_[is_good_news ? Order::good_news : of_bad_news];
   rows.push_back(row);
   ++change.rows;
   change.has_losses |= is_loss;

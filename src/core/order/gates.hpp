@@ -57,7 +57,7 @@ class Gates : private RowFollower {
   }
 
  private:
-  // What one neighbor, or all failed links together, have changed outside any wave.
+  // What one cause has changed outside any wave.
   struct Cause {
     Order::Change change;     // in these decisions
     std::vector<RowId> rows;  // in this turn

@@ -147,11 +147,11 @@ bool Order::would_anyone_wait(Stage stage) const {
 
 bool Order::starts_wave(Slot cause, Change change) {
   if (change.rows == 0 || abstains_) return false;
-  Party& party = parties_.at(cause);
-  if (party.changes.add(change.rows, sizes_.large, now_) && !party.is_cause) return false;
+  Surge& surge = cause == good_news ? good_news_ : parties_.at(cause).surge;
+  if (surge.rows.add(change.rows, sizes_.large, now_) && !surge.is_gathered) return false;
   if (!prolong_spell() && !is_in_wave_) return false;
   if (!would_anyone_wait(change.first)) return false;
-  party.is_cause = true;
+  surge.is_gathered = true;
   if (gathering_ == done) own_patience_.rest(now_ - std::exchange(gathered_at_, now_));
   gathering_ = std::min(gathering_, change.first);
   gathering_until_ = now_ + std::min(time_to_gather + round_trips_to_gather * worst_round_trip_,
@@ -214,7 +214,8 @@ Instant Order::review_gathering() {
   const Instant end = std::min(gathering_until_, now_ + own_patience_.left());
   if (now_ < end && !abstains_ && would_anyone_wait(gathering_)) return end;
   gathering_ = done;
-  for (Party& party : parties_) party.is_cause = false;
+  for (Party& party : parties_) party.surge.is_gathered = false;
+  good_news_.is_gathered = false;
   return never;
 }
 
@@ -323,12 +324,13 @@ void Order::take_over(Slot slot, Exchange exchange) {
 }
 
 void Order::forget_changes() {
+  good_news_ = {};
   spell_ends_ = Instant::min();
   gathering_ = closed_ = closed_from_outside_ = done;
   for (Party& party : parties_) {
     party.lowest = done;
-    party.changes = {};
-    party.is_cause = party.is_sent_a_table = false;
+    party.surge = {};
+    party.is_sent_a_table = false;
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <limits>
 #include <optional>
 #include <vector>
 
@@ -42,8 +43,9 @@ class Order {
     bool has_losses = false;
   };
 
-  // The cause that links have in common if they fail together.
+  // A change's cause is a neighbor, or one of these, which many neighbors may have in common.
   static constexpr Slot failed_links = local_slot;
+  static constexpr Slot good_news = std::numeric_limits<Slot>::max();
 
   void set_sizes(Sizes sizes) { sizes_ = sizes; }
   [[nodiscard]] const Sizes& sizes() const { return sizes_; }
@@ -146,6 +148,11 @@ class Order {
    private:
     Instant empty_at_;
   };
+  // The recent changes that have one cause.
+  struct Surge {
+    Tally rows;
+    bool is_gathered = false;  // for a wave that begins here
+  };
   struct Party {
     std::optional<Relationship> relationship;  // nothing without markers
     Marker heard;
@@ -158,8 +165,7 @@ class Order {
     bool is_awaited = false;
     bool is_given_up = false;  // until it says "done"
     bool is_sent_a_table = false;
-    bool is_cause = false;  // of the wave that we are gathering
-    Tally changes;
+    Surge surge;
     Patience patience;
     Instant changed_at;  // when it last became busy or done
     Instant busy_since;  // when it last became busy
@@ -207,6 +213,7 @@ class Order {
   // The longest, and the longest by another neighbor.
   std::array<Excuse, 2> excuses_;
 
+  Surge good_news_;
   // A time in which large changes keep coming.
   Instant spell_began_;
   Instant spell_ends_ = Instant::min();

@@ -463,6 +463,20 @@ TEST_F(Bystander, TakesNoNeighborPastItsLimitWhileWithdrawalsWait) {
   EXPECT_EQ(net.tally(top).sessions_lost, 0);
 }
 
+TEST_F(Bystander, ItsLossPassesAWaveThatBeginsAtTheSameMoment) {
+  const RouterIndex stub = net.add_router(Asn{900});
+  net.sell_transit(carrier, stub);
+  net.settle();
+  announce_many(shop);
+  net.settle();
+  keep_gates_closed();
+  announce_many(stub, 0, many);
+  net.node(shop).withdraw_all();
+
+  EXPECT_LT(time_until([&] { return !net.route(reader, prefix_of(shop, 1)); }), 50ms);
+  EXPECT_FALSE(net.route(top, prefix_of(stub, many)));
+}
+
 TEST_F(Bystander, GetsItsBackupFromAColleagueThatWaits) {
   const RouterIndex colleague = net.add_router(Asn{100});
   const RouterIndex stub = net.add_router(Asn{900});
