@@ -79,3 +79,6 @@ The system tests now get 24 cores, with two and a half to each, and two under th
 
 The case "the later ones share their paths" of 1032's test failed once on a saturated machine, 4 s late. The order of its messages was not recorded then. In 336 further runs, with nine to a core, the order never got worse and none was late.
 The scripted reader sleeps after each message, so on a busy host it reads less than its stated rate, and a quarter less would explain it. That is not proved, and the test is unchanged.
+
+With six to nine tests to a core, that case, the `control` and `test_what_is_resent_after_the_pause_keeps_no_route_past_the_deadline` failed in both of two runs, beside tests with large tables. Run by themselves on two cores, they passed.
+The last one timed out in its own `send`, before it had checked anything. It needs 128 KiB in its socket, and Linux may not grow the buffer of so slow a sender. That is not proved either.

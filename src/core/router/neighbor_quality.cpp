@@ -13,6 +13,13 @@ bool may_be_flooded(const ConnectionHealth& health, bool has_early_sign) {
          (has_early_sign || health.slow_round_trip > longest_usual_queue + 4 * health.round_trip);
 }
 
+// TCP measures nothing by bytes that it has resent. So just after a first answer, a queue that has
+// suddenly formed still looks like another cut.
+bool is_early_relapse(Instant suspect_since, Instant now) {
+  constexpr Duration time_to_measure_a_queue = Seconds{2};
+  return now > suspect_since && now < suspect_since + time_to_measure_a_queue;
+}
+
 }  // namespace
 
 // Routers of one AS must rank a route alike, and a route server's sessions carry no traffic.
@@ -38,7 +45,8 @@ void Neighbor::follow_silence(Instant now) {
   if (!std::exchange(is_silent_, is_silent) && is_silent) {
     const ConnectionHealth health = parts_.host.health(session_.established()->id);
     const bool is_still_heard = health.silence < Milliseconds{100};
-    if (!may_be_flooded(health, is_still_heard)) quality_.note_outage(now);
+    const bool is_same_outage = is_early_relapse(history_.last_suspect.value_or(now), now);
+    if (!is_same_outage && !may_be_flooded(health, is_still_heard)) quality_.note_outage(now);
   }
   const bool is_customer = config_.session.relationship == Relationship::customer;
   quality_.set_silent(judge_.is_suspect() && !has_heard_bfd_ && is_customer, now);

@@ -59,5 +59,18 @@ TEST_F(ReturningLink, MustAlsoLastASecondAfterARelapse) {
   EXPECT_THAT(net.path(north, prefix), ElementsAre(Asn{300}));
 }
 
+// A queue that has just formed looks the same, since TCP measures nothing by bytes that it resent.
+TEST_F(ReturningLink, IsNotPoorForFailingOnceMoreBeforeItIsInUse) {
+  net.cut_link(north, shop);
+  net.advance(700ms);
+  net.pause(shop, 3s);
+  net.restore_link(north, shop);
+  net.advance(600ms);
+  ASSERT_FALSE(is_in_use());
+  cut_for(1s);
+  net.advance(6s);
+  EXPECT_THAT(net.path(north, prefix), ElementsAre(Asn{300}));
+}
+
 }  // namespace
 }  // namespace kestrel::sim::return_test
