@@ -46,6 +46,18 @@ A cell has seconds, peak MiB, and the 99th percentile of unrelated changes.
 The reflector sends 16.6 GB and the server 27.8 GB, so two cores spend most of the time in TCP. In one run of the server that took 14.3 s, 386 rounds took 1.2 s to make and 9.1 s to write.
 Those rounds ended at their limit of effort with about 35 KB, and each cost 2,000 writes. The limit now grows with the group. With that, and with `ClientOutbox` no longer following banks whose clients are all set aside, 10.7 to 14.3 s became 9.3 to 9.9.
 
+### On a quiet machine
+
+Commit fd5c88c5 ran each load three times, with eight cores for the router and eight for its neighbors, on [the machine of the writer threads' figures](writer-threads.md#on-a-quiet-machine).
+Cells are medians and ranges. The old daemon was not run again, since it takes over a minute for each load.
+
+| load | target | seconds | routing thread, s | peak MiB | 99% of unrelated changes, s |
+| --- | --- | --- | --- | --- | --- |
+| `reflector --clients 200` | 6 s, 300 MiB | **6.70** (6.67–7.05) | 6.5 | 129 (128–129) | 0.040 (0.039–0.044) |
+| `server --feeds 2000` | 7 s, 400 MiB | 5.84 (5.79–6.22) | 5.8 | 164 (164–169) | **0.18** (0.17–0.18) |
+
+Bold cells miss their target, which is 0.1 s for unrelated changes. With eight cores the routing thread is the limit, as it is busy for at least 97% of both loads.
+
 ## What is still slow
 
 - At the server, a round takes 25 to 50 ms on two cores, and a turn with much input has several. So unrelated changes miss 0.1 s.

@@ -138,3 +138,22 @@ Cells are medians for the new commit, and the last column has all three runs of 
 
 The last router waited 0.35 to 0.57 s for detection in a member's cut, and 1.5 to 1.8 s in the partition. In the cold start and the heal it waited for a core, behind others that send about twice the fewest prefixes. That is work for ordered repair.
 Two of the three heals ended with a tail of 1.5 and 2.9 s that the lab put down to a hold. The old commit's tails were at most 0.9 s. [Bug 1031](bugs/1031-heals-end-with-a-longer-hold.md) follows that up.
+
+## After quick BFD, poor links and writer threads
+
+Commit fd5c88c5 ran in turn with 3a5d69de, three times each, on 32 quiet cores. It also has returns by exchange, short turns for lone changes and the fix of bug 1031, but no ordered repair.
+The mesh is the one above with the fresh seed 8613 and `--cut partition --brief --rounds 1`, and the same lab ran both. No member was cut, because a link that is cut twice within 10 s now returns 15 s late.
+Every run kept promises 1 to 4, with no reset, false suspicion or last resort, and no daemon logged a poor link. None exercises promise 5.
+Cells are medians for the new commit, and no time went to disks or the hypervisor.
+
+| event | limit, s | half | 90% | last (range) | CPU-s | cores: computing / kernel / idle | a daemon runs / waits for a core / sleeps | turns | prefixes sent / fewest | 3a5d69de's last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 2.98 | 15.83 | 16.02 | 16.2 (15.7–16.9) | 499 | 78/21/1 | 1/90/9 | 258 | 7,708 / 4,376 | 21.8; 17.0; 16.3 |
+| partition | 0.44 | 4.33 | 4.45 | 4.80 (4.79–5.24) | 137 | 71/25/4 | 1/68/31 | 289 | 3,620 / 2,502 | 4.99; 4.59; 4.66 |
+| heal | 0.44 | 3.91 | 3.98 | 4.22 (3.88–4.43) | 126 | 82/17/1 | 1/91/8 | 103 | 6,512 / 2,502 | 4.68; 3.64; 4.05 |
+
+**The crowded mesh is neither slower nor larger beyond the noise, and takes 5 to 11 times its limits.** Memory was 46.9 to 47.0 GiB, against 46.9 to 47.1. The old commit's first cold start was the machine's first run, and spent 37% in the kernel.
+The partition may have a small real cost. In each of the three pairs it took 3 to 5% longer and 5% more processor time, although the ranges overlap. The cause was not sought.
+
+The last router waited for a core: 15.8 s in the cold start, 2.8 s in the partition and 3.8 s in the heal. In the partition it also waited 1.5 s for detection and 0.5 s for a hold, as with the old commit. So quick BFD gains nothing here, where the cores are saturated.
+It did 0.5 to 1.1 times the mean work, and no tail exceeded 0.45 s. No heal of either commit ended with a hold, so these runs do not test the fix of bug 1031.

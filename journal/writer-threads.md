@@ -39,6 +39,23 @@ The 99th percentile of unrelated changes was 0.04 to 0.09 s in all runs but one,
 **Fewer new routes during input.** The reflector's table is 20 GB for all clients, but a load sent 31. Each turn read 256 KB and sent a round of 58 MB, most of which a later feed replaced.
 While a turn reads 32 KB or more, new routes now get 32 bytes of shared output for each byte read, and at least one turn in eight. Withdrawals, replacements and lone changes do not wait.
 
+## On a quiet machine
+
+Commit fd5c88c5 ran each load three times with the real table, on a virtual AMD EPYC of 32 cores. The router had eight cores and its neighbors eight more, while another of these loads ran on the other sixteen.
+Every run passed the benchmark's checks. Cells are medians and ranges. The figures for e0211dd8 come from the earlier study, and were not measured in turn with these.
+
+| load | e0211dd8, s | target, s | seconds | routing thread, s | peak MiB | 99% of unrelated changes, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `transit --clients 500 --rules filter` | 56 to 78 | 5 | 4.48 (4.11–4.81) | 4.0 | 177 | 0.027 (0.019–0.034) |
+| its `drop` | 47 | 3 | 1.98 (1.63–2.14) | 1.8 | 191 | 0.026 (0.020–0.035) |
+| its `export` | 136 | 3 | **3.03** (2.91–3.09) | 3.0 | 201 | 0.052 (0.040–0.053) |
+| `transit --clients 500 --rules tag` | 76 | 6 | 4.70 (4.68–5.01) | 4.3 | 150 | 0.024 (0.022–0.025) |
+| its `drop` | 33 | 2.5 | 1.74 (1.60–1.82) | 1.6 | 153 | 0.024 (0.016–0.042) |
+| `reflector --clients 1000` | 42 | 5 | **6.89** (6.53–6.94) | 6.5 | 219 | 0.031 (0.031–0.034) |
+| its `drop` | 14 to 21 | 2.5 | 2.42 (2.40–**2.84**) | 2.3 | 217 | **0.17** (0.11–0.24) |
+
+Bold cells miss their target, which is 0.1 s for unrelated changes. The routing thread is busy for at least 89% of every step, so more writers would not help.
+
 ## An unrelated change during a loss
 
 [Bug 1018](bugs/1018-a-lost-table-delays-a-withdrawal.md) had two causes left, which a log of each turn showed.
