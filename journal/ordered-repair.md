@@ -1,60 +1,69 @@
 # Ordered repair: one wave
 
-**State: built, tested in the simulator, and not ready to land.** The code is a patch in `experiments/`. It halves the messages of a crowded cold start or heal, or does better, but it misses three requirements:
+**This is a patch, [experiments/ordered-repair.patch](experiments/ordered-repair.patch), and it has not landed.** The files that are named below exist only once it is applied.
+Its tester refused the second form. The third mends most of those finds in the simulator, but no tester has seen it. [What is left](#what-is-left-before-it-can-land) is at the end.
 
-1. **On an overloaded core it breaks promise 2 more often** than the daemon without it, and partitions send more prefixes.
-2. **An idle mesh gets more than a tenth slower** in several events, and by up to 71%. No threshold of size cured that.
-3. **A long cold start does not stay wholly ordered** under a bound of 2 s that a liar cannot stretch. On a badly overloaded host the order fell apart.
+| form | what waits | how long | its figures are under |
+| --- | --- | --- | --- |
+| first | every change of more than 16 rows | while any other neighbor delivers, and 2 s more | "Options of the first form" |
+| with reports | the same | while neighbors report progress, up to 40 s | "With reports" and "Decisions", and in [where the time goes](where-the-time-goes.md) |
+| second (62eb3c8e) | the same | as the first, but 10 s at most | "The second form" |
+| **third, which is the patch** | only the wave's own rows | while neighbors deliver the same wave, and 2 s more | "The third form" |
 
-The first is a fault. The others look like conflicts between requirements, and need a decision. [What is left](#what-is-left-before-it-can-land) begins with all three.
+## The tester's finds
+
+| | find | in the third form |
+| --- | --- | --- |
+| 1, 4 | Two busy neighbors, or six in turn, kept the gates closed for ever | Bounded by 10 s, and only a wave's rows wait |
+| 2, 3 | A drain sent no tags in a wave, and a leaving aggregate left a gap | Mended in the second form: such a router abstains |
+| 5, 8 | One stuck neighbor beside honest churn cost 10 s in every 14 | Mended. In the stories it costs under 2 s, once |
+| 6 | With 40% of the routers on e0211dd8, a partition took 2.5 s for 0.7 | **Not known.** The likely cause is gone, since "done" waits for no hold, but that mesh has not been run |
+| 7 | An unrelated failover had no route for 9.6 s | Mended: under 0.1 s in the story, against 9 s. A failover that is large enough to be a wave still waits |
+| 9 | Two iBGP routers sent each other the same packets for 9.8 s | Mended for changes of any size, and for two peers: under 0.05 s in the stories, against 9 s |
+
+The `Bystander` stories cover 5, 7, 8 and 9. Eight of them were run on the second form, and all eight failed there.
 
 ## The problem
 
 On crowded hosts, routers announce up to four times what they must, in thousands of tiny turns. A prototype showed that a router can wait until all who come before it are done, and then announce once.
 But it waited up to 50 s for any neighbor, stopped unrelated changes, used global state, and made idle meshes up to 2.7 times as slow.
 
+A first full version, called *the first form* below, bounded each wait by 2 s. It broke promise 2 under overload more often than no order, slowed idle meshes by up to 71%, and fell apart in any wave longer than a few seconds.
+
 ## The design
 
-`docs/order.md` in the patch has the six stages, and `docs/catalogs.md` the record.
+`docs/order.md` has the six stages, and `docs/catalogs.md` the record.
 
 | part | where | job |
 | --- | --- | --- |
 | `Order` | `core/order/order.*` | which stages are closed, how long to wait, and what each neighbor is told. It knows no route |
-| `Gates` | `core/order/gates.*` | which rows are lone, which start a wave, and at which stage each waits |
-| the glue | `core/output/{marker_writer,outbox_order,exporter_order}.*` | markers round each round; one call in `rule_on`; holds and answers |
+| `Gates` | `core/order/gates.*` | which rows are a wave's, which start one, and at which stage each waits |
+| the glue | `core/output/{marker_writer,outbox_order,exporter_order}.*` | markers round each round; one call in `rule_on`; stopped answers and withdrawals |
 | MARKER | record 19, feature bit 4 of the `KRFT` capability | stage, hops and flags, in 4 bytes. The catalog capability stays at version 3 |
-| the checks | `tests/sim/model/monitor_order.cpp`, `tests/sim/stories/order_test.cpp`, `tests/unit/order` | |
+| the checks | `tests/sim/model/monitor_order.cpp`, `tests/sim/stories/order_test.cpp`, `tests/unit/order`, `tests/system/catalogs/test_waves.py` | |
 | the instrument | `kestrel-sim waves` | real routers on modelled cores, in virtual time |
 
-A router's whole state in a wave is one number, the first stage that is closed. A marker carries that number, rounded to what matters to its receiver. The prototype's slices are gone.
+A router's whole state in a wave is one number, the first stage that is closed. A marker carries that number, rounded to what matters to its receiver.
 
-**What starts a wave.** More than 2,048 rows change within about a second, or a table of that many rows is sent. A router's first table to a neighbor needs only 257 prefixes.
-The router where a wave begins waits until 30 ms have passed without such a change. No other router waits for a timer.
+**What starts a wave.** One neighbor, or links that fail together, change more than 2,048 rows within about a second, or a table of that many rows is sent. A router's first table to a neighbor needs only 257 prefixes.
+If a neighbor is a round trip of 1 ms or more away, such changes must also have kept coming for 100 round trips. The router where a wave begins waits until 30 ms and three round trips have passed without one, and 0.5 s at most.
 
-**What passes.** An event of up to 16 rows is *lone*, up to 64 rows a second. Inside a wave the sender marks its lone routes, since a wave also arrives in small pieces. NAME records pass too.
+**What waits.** A row waits only if it is a wave's: a busy neighbor for which we are waiting sent it as such, or its cause began our own wave, or it is waiting already. Everything else passes, and a marker ahead of it says so. NAME records pass too.
+A row that is held or stays leaves the wave, so "done" waits for no question. A withdrawal passes to iBGP neighbors once we use the route of one of them, and to a peer or provider whose route has replaced a customer's.
 
-**How long a router waits.** It has 1 s of *patience* for each neighbor. That runs down only when no *other* neighbor has sent anything of a wave for 0.9 s. It returns at a quarter of that rate while the neighbor is done, and a new session does not restore it.
-There are no heartbeats. A neighbor that has used up its patience is still waited for while others deliver.
+**How long a router waits.** It has 1 s of *patience* for each neighbor. That runs down only when no *other* neighbor has sent routes of a wave for 0.9 s.
+A neighbor that became busy after the gates closed excuses so much less, and so nothing if it came 0.9 s later. One that we have given up is not waited for again until it has said "done".
+Several neighbors can still excuse each other, or take turns. A router therefore waits 10 s at most, and then for nobody for 4 s.
 
-**Who has no part.** Sessions without the feature, siblings and route servers are never waited for. A router with reflector clients, or that sends further paths, *abstains* and says so. Backups from all these are held as before, and so are those of a neighbor on which we have given up.
-All recipients wait behind our gates, though, whatever their make.
+**Who has no part.** Sessions without the feature, siblings and route servers are never waited for. A router with reflector clients, or that sends further paths, *abstains* and says so. So does one that is draining a session or withdrawing an aggregate, since timers run on those. Backups from all these are held as before, and so are those of a neighbor on which we have given up.
+A wave's rows wait for all recipients, though, whatever their make.
 
-### Invariants
-
-- The order only delays. Whatever neighbors say, each recipient ends with what the rule of output gives it.
-- A stage closes when a marker is read, and opens only when all input is decided.
-- "Done" follows the last route. It waits for the table, woken rows, holds and stays that are not lone, the kernel, and that neighbor's replies to names.
-- Whoever was told "busy" is owed "done", even across an upgrade. The handover carries both last markers and the patience spent.
-- Nothing that a neighbor says or sends prolongs the wait for that neighbor.
-- A deadline passes every gate. The routes of a failed link of our own pass after 4 s.
-- An ANSWER about a named path that a stopped row has left is barred, as it is for a hold.
-- A marker that has crossed 64 ASes counts as "done", so a wave dies in a cycle of providers.
+`src/core/order/README.md` has the invariants.
 
 ## How it was measured
 
-All hosts were very busy, so **trust the counts**. Equal real runs differed by up to 1.9 times in processor time. Real runs are single, and none had quiet cores.
+The machine was very busy with compilers, so **trust the counts**. Equal real runs differed by up to 1.9 times in processor time, and most figures are single runs.
 *Messages* are UPDATEs and route records. *Prefixes* are those announced or withdrawn on sessions, and *the fewest* is the difference between the two stable states. Measured prefixes include any churn.
-*Unordered* is the same program with sizes that nothing reaches, unless it says otherwise.
 
 | mesh | `kestrel-lab generate`, with `--set-size 6.5 --ipv6 0.2` |
 | --- | --- |
@@ -65,45 +74,174 @@ All hosts were very busy, so **trust the counts**. Equal real runs differed by u
 
 The simulator's cores are plain queues, which batch input as well as the daemon's yield does at its best. So it shows no trickle, and its processor time shows no gain from the order. Use it for idle meshes and for counts of messages.
 
-## The patch as it stands
+## The third form
 
-**Crowded.** 200 real daemons on one core, which other work shared. The meshes are as above, but with `--routers 200 --seed 58`, and `--members 64` in the chain. Cells give the daemon without the patch, and then with it.
-The chain ran twice each way, in turn. The dense mesh ran once, before the last small change. Turns were not counted here.
+These are single runs of `kestrel-sim waves --cores 2 --slowness 3 --delay 0.1`, with 200 routers. Small changes to the code move the counts by up to a tenth.
+Cells are thousands of messages, and then prefixes against the fewest. The fewest of a heal counts whole tables even on sessions that had not ended, so compare those only along a row.
 
-| | seconds | processor seconds | messages, millions | prefixes, against the fewest | harm, router-seconds |
-| --- | --- | --- | --- | --- | --- |
-| filtering chain: cold start | 39 → 26–30 | 37–38 → 25–29 | 9.6–12.5 → 4.0 | | |
-| partition | 24–28 → 23–30 | 22–25 → 22–28 | 2.8–2.9 → 2.9–3.3 | 1.8 → **2.1** | 65–75 → 12–18 |
-| heal | 37–46 → 21–29 | 36–45 → 20–28 | 9.1–9.3 → 3.9–4.1 | 2.4 → 1.35 | |
-| dense: cold start | 21 → 24 | 21 → 23 | 0.87 → 0.38 | | |
-| partition | 10 → 11 | 10 → 10 | 0.88 → 0.77 | 1.6 → **2.1** | 2.9 → 0.2 |
-| heal | 10 → 9 | 9 → 8 | 0.71 → 0.34 | 2.3 → 1.16 | |
+| | no order | second form | third form |
+| --- | --- | --- | --- |
+| tiered: cold start | 188; 1.27 | 88; 1.17 | 85; 1.15 |
+| partition | 303; 1.46 | 222; 1.43 | 268; 1.44 |
+| heal | 203; 1.56 | 102; 1.14 | 144; 1.17 |
+| dense: cold start | 469; 1.19 | 207; 1.19 | 197; 1.18 |
+| partition | 390; 1.15 | 386; 1.25 | 383; 1.15 |
+| heal | 273; 1.47 | 251; 1.45 | 260; **1.55** |
+| filtering chain: cold start | 2,412; 1.68 | 1,278; 1.27 | 1,578; 1.42 |
+| partition | 965; 1.80 | 1,140; 2.51 | 924; **1.88** |
+| heal | 2,166; 2.34 | 1,302; 1.46 | 1,992; 2.07 |
 
-**The lab found 2 and 0 late withdrawals in the chain without the patch, and 9 and 13 with it,** some 20 s after the loss. Every table was right, and no session was reset. The cause was not traced. The suspects are that a wave turns off the pauses of output's rule 6, and the missing rule for colleagues' routes.
-The last small change was to hold a backup as usual if we have given up on its source. The one run before it took 49 s for the partition, and had 60 late withdrawals.
+The tiered mesh is `--prefixes 60000 --heavy-tail --multi-origin 0.3 --seed 33`, and the dense one `--prefixes 100000 --heavy-tail --multi-origin 0.06 --seed 21`. The chain is `--members 64 --prefixes 50000 --seed 58`, with filters as above.
 
-**Idle.** The simulator with 10 ms links and a core for each router. Cells are seconds until clean, unordered and then ordered, as the mean of two seeds. Bold ones miss the tenth. Returns vary by about 0.2 s with the redials.
+**Provenance costs much of the gain in heals.** A row that has once left the wave passes every later router, unless enough such rows come from one neighbor to start another. Rows leave through small tables and waits that are given up.
+With `--probes`, the chain's cold start sent 2,239 thousand messages, against 2,760 without order and 1,321 in the second form. Its heal then gained nothing. Why unrelated changes cost so much was not traced.
 
-| | cold start | small cut | its return | carrier's cut | its return | partition | heal |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| tiered | 0.76 → 0.82 | 1.11 → 1.03 | 1.60 → 1.70 | 0.93 → 0.96 | 1.89 → 1.88 | **1.11 → 1.24** | **1.74 → 1.99** |
-| dense | **0.55 → 0.94** | 1.02 → 1.01 | 1.68 → 1.66 | 0.94 → 0.97 | **1.58 → 1.96** | 1.95 → 1.26 | 3.05 → 1.91 |
-| chain | **1.33 → 2.20** | 1.73 → 1.75 | 1.67 → 1.33 | 1.11 → 1.20 | 1.85 → 1.90 | 2.11 → 2.02 | **1.53 → 2.50** |
+The slowest 1% of unrelated changes in the chain's partition took 1.5 s, against 1.6 without order and 5.7 in the second form. In cold starts they took 4.7 to 6.8 s, against 2.3 to 3.7 without order. Those likely travel inside first tables.
 
-Idle partitions take a fifth to a ninth of the turns, and cold starts a quarter to three fifths.
+Each of these changed one rule of an earlier draft, in which a waiting row's next change could pass. Cells are thousands of messages in the filtering chain.
 
-**An unrelated change** is one new prefix every 50 ms, in the idle tiered mesh, with `--probes`. Cells are its median and its slowest 1% in milliseconds, from one seed. In the cold start and the heal, some routers cannot be reached at first.
+| rule | cold start | heal | taken |
+| --- | --- | --- | --- |
+| the draft, two builds | 2,330 | 2,370–2,580 | |
+| **a row that is waiting stays in its wave** | 1,604 | 2,009 | yes |
+| so does every row that the wave has changed | 1,748 | 2,370 | no |
+| any table that is sent in a wave is part of it | 2,137 | 2,027 | no: a returning link is an unrelated change |
+| both of the last two | 1,584 | 1,626 | no, but it is the best way to regain the heal |
+| all that a busy neighbor sends waits, however it is marked | 1,583 | 2,265 | no: that is find 7 at the next router |
+| a neighbor that was given up can be excused again | 2,002 | 2,195 | no: find 8 |
+| later waves excuse in full | 2,105 | 2,241 | no: find 5 |
+| withdrawals that could end a loop wait too | 2,005 | 2,334 | no: find 9 |
+| all neighbors' changes count together towards a wave | 2,308 | 2,305 | no |
+
+## The second form
+
+Real daemons ran the filtering chain of 200, with `--members 64 --seed 58`, on one core of a very busy machine. Cells give two runs without the order, and then four of 62eb3c8e.
+
+| | seconds | messages, millions | prefixes, against the fewest | harm, router-seconds |
+| --- | --- | --- | --- | --- |
+| cold start | 40–44 → 38–45 | 9.7–11.8 → 5.5–6.2 | 1.8 → 1.5–1.6 | |
+| partition | **26 → 33–37** | **2.6 → 4.0–4.1** | **1.75 → 2.5** | 74–76 → 16–22 |
+| heal | 50–51 → 29–39 | 9.0 → 4.8–6.2 | 3.8 → 2.4–2.9 | |
+
+Both runs without the order had two late withdrawals. The four with it had none, and no reset or withdrawal of last resort. Nor had two of 733f11cf, whose partitions took 28 and 36 s.
+
+## With reports
+
+These figures are from before [reports](#reports) were taken out and waits were limited to 10 s. They overstate the gain of the later forms.
+
+**Crowded.** Real daemons on one core, which is three to four times the load that the lab allows. The meshes of 200 have `--seed 58`, and the chain `--members 64`. The chain of 320 has `--members 80 --seed 77`.
+Cells give the daemon without the order, and then with it. Each ran twice, but the unordered chain of 320 once. Every promise held in all of them, with no reset and no withdrawal of last resort.
+
+| | seconds | messages, millions | prefixes, against the fewest | harm, router-seconds |
+| --- | --- | --- | --- | --- |
+| filtering chain of 200: cold start | 28–38 → 23–24 | 9.4–12.2 → 3.7 | 1.8 → 1.17 | |
+| partition | 21–23 → 14–15 | 2.7–3.1 → 2.0 | 1.8 → 1.73 | 66–70 → 20 |
+| heal | 34–36 → 16–19 | 8.7–9.3 → 3.4 | 3.8 → 1.82 | |
+| filtering chain of 320: cold start | 49 → 39–43 | 18.9 → 5.0 | 2.0 → 1.2 | |
+| partition | 22 → 17–22 | 2.3 → 2.4–2.5 | **1.43 → 1.77** | 137 → 55–66 |
+| heal | 35 → 21–26 | 8.0 → 4.0 | 3.2 → 1.76 | |
+| dense: cold start | 22–23 → 18–23 | 0.93 → 0.40 | 1.28 → 1.21 | |
+| partition | 8.0–10.8 → 6.2–7.0 | 0.87 → 0.75 | **1.6 → 1.85** | 2.3 → 0.1 |
+| heal | 7.5–8.1 → 7.8 | 0.70 → 0.35 | 4.0 → 2.15 | |
+
+**2,400 daemons on 32 quiet cores,** with seed 8101 and the first form of reports. Two runs, in seconds.
 
 | | cold start | carrier's cut | partition | heal |
 | --- | --- | --- | --- | --- |
-| a core each, unordered | 30; 177 | 40; 70 | 40; 70 | 30; 123 |
-| ordered | 30; **557** | 40; 70 | 40; 70 | 30; **281** |
-| `--cores 2 --slowness 3`, unordered | 940; 2,807 | 249; 800 | 829; 1,705 | 848; 1,788 |
-| ordered | 433; **5,459** | 184; 678 | 314; 905 | 291; 1,046 |
+| without the order | 16.5, on other days | 0.84 | 3.4–4.9, of another partition | 3.6–7.7 |
+| with it | 14.3–15.4 | 0.82–0.86 | 2.7–3.0 | 2.5–2.7 |
+| the target | 8 | 0.6 | 1.5 | 2 |
 
-## Options
+**Idle.** In the simulator, with 10 ms links and a core for each router, no event in any of the three shapes starts a wave. So it takes the same time as without the order, and so does an unrelated change.
 
-These ran on earlier forms of the patch, in which a wave began at 256 rows unless stated.
+**An unrelated change on crowded cores** is one new prefix every 50 ms, in the simulator's tiered mesh with `--probes --cores 2 --slowness 3`. Cells are its median and its slowest 1% in milliseconds, from one seed.
+
+| | cold start | carrier's cut | partition | heal |
+| --- | --- | --- | --- | --- |
+| 0.1 ms links, unordered | 819; 2,355 | 123; 612 | 564; 1,440 | 779; 1,817 |
+| ordered | 350; **5,374** | 153; 588 | 278; **2,234** | 186; 980 |
+| 10 ms links, unordered | 940; 2,807 | 249; 800 | 829; 1,705 | 848; 1,788 |
+| ordered | 940; **4,089** | 238; 843 | 874; 1,609 | 696; 1,541 |
+
+The slowest are likely those that go with a first table, or that meet the limit on lone rows. That was not traced.
+The simulator's cores batch input perfectly, so the order saves no time there: those cold starts, partitions and heals took 9 to 26% longer.
+
+**One large router and standard BGP** have no markers, and pay two look-ups for each decision. With `bench/large transit --prefixes 300000 --clients 200 --rules filter`, the best of three runs took 1.47 → 1.49 processor seconds to load, 0.53 → 0.53 for a drop and 0.51 → 0.53 for its return.
+Equal runs differed by up to twice. A plain mesh of 100 took 3.2 → 3.4 to start, 0.98 → 0.94 for a partition and 1.2 → 1.0 for its heal.
+## Decisions
+
+The crowded runs here are the filtering chain with `--routers 200 --members 64 --seed 58`, on one core. Cells are seconds / millions of messages.
+
+### Promise 2 under overload
+
+The first form had 8 to 15 late withdrawals in each of four runs, and the daemon without order 0 to 2.
+A router that has lost its link to a network may hold, or fall back on, a colleague's route through that same network. To its neighbors both look alike. When the colleague withdrew that route, it got a whole new deadline of 12.5 s, and spent that behind a gate.
+
+Both kinds of route now pass 5 s after the failed link was last heard. That was the only change aimed at it, and no run since has had a late withdrawal, with or without bounds on the waits. I inferred the cause from the lab's rule and the code, and did not follow one late route through a trace.
+A limit of 7 s gave the same counts. Rule 6's pauses stay off in a wave.
+
+### When a wave begins
+
+| rule | crowded: cold start | partition | heal | harm, router-seconds | idle chain's partition, s |
+| --- | --- | --- | --- | --- | --- |
+| no order | 38 / 12.2 | 21 / 3.1 | 34 / 9.3 | 66 | 2.03, 2.19 |
+| at once, by size (the first form) | 25 / 3.9 | 18–27 / 3.0 | 22 / 4.0 | 10–12 | 2.02 against 2.11; but cold starts and heals 65% slower |
+| after large changes have lasted 1 s, two runs | 30–34 / 7.0–9.9 | 23–29 / 2.8–3.8 | 26–28 / 6.0–6.4 | 50–70 | 2.61, 2.48 |
+| the same, with 256 rows as large | 36 / 5.8 | 24 / 2.9 | 23 / 4.7 | 41 | 2.57, 2.55 |
+| **after 100 round trips, and at once below 1 ms** | 22 / 3.6 | 14 / 2.0 | 15 / 3.4 | 22 | 2.03, 2.19 |
+
+A fixed second was the worst of both: it lost half of the gain, and an idle repair that was nearly over then met a wave. Those rows also had the fault in the hops that is described below, which overstates their loss on crowded hosts but not on idle ones.
+
+What an order costs is round trips, so the time to hold back is counted in those, as in renting skis until they have cost their price. TCP's least round trip does not depend on the host's load.
+The price is that a crowded mesh with 10 ms links is unordered for its first 2 s. And a router whose neighbors are all near starts waves at once, which its distant relations then join.
+
+### Reports
+
+With [the patch](experiments/progress-reports.patch), which applies to f4d7f955, a router that waits tells those who wait for it, twice a second, that routes are still moving. That restores their patience.
+
+| rule | cold start | partition | heal | waits given up |
+| --- | --- | --- | --- | --- |
+| no reports | 26 / 3.9 | 23 / 3.3 | 18 / 3.9 | 2,619 |
+| believed for 8 s, as WAIT is | 27 / 3.6 | 23 / 3.0 | 21 / 4.0 | 3,086 |
+| believed for 80 s, three runs | 22–27 / 3.4–3.7 | 12–15 / 2.0–2.1 | 15–20 / 3.1–3.4 | 15–52 |
+| no bound at all | 26 / 3.5 | 16 / 2.0 | 17 / 3.3 | 0 |
+
+Trust that ends before the wave does is worth nothing, so it was 40 s. **A neighbor that forged reports could delay everyone's large changes by that much,** where 2 s are allowed. A cycle of providers could also cost several times 2 s. So reports are out.
+
+That costs the crowded partition its gain. It takes 23 s for 12 to 15, and sends half as many messages again. With the limit of 10 s as well, it is slower than with no order at all. Cold starts and heals keep about half of their saving in messages, and the harm stays low.
+A cycle of providers now costs at most 2 s in the stories, on eight seeds.
+
+### Beside routers that have no part
+
+With 40% of 100 routers on e0211dd8, a partition took 2.4 to 4.2 s, against 0.5 s without the order. [Where the time goes](where-the-time-goes.md) has the mesh.
+A router that holds a backup from an old provider asks about it. The question can reach a new router, whose answer waits at a gate until the asker is done. Only a timer ends that.
+
+| change | the partition, s |
+| --- | --- |
+| none | 2.4, 3.7, 4.2 |
+| a hold on a backup from above does not delay "done" to providers and peers | 0.7, 2.5, 2.5 |
+| and no route stays in a wave | 0.7, 0.7, 2.5, 3.5 |
+
+So the second form did not mend it, and the remaining cycle was not traced. The third has neither change. It takes every held row out of the wave instead, which should end all such cycles.
+
+### The partition's extra prefixes
+
+In the chain they came from waits given up, and from hops that were counted too high. Reports took them from 2.1–2.35 times the fewest to 1.77, against 1.81 without order.
+The dense mesh of 200 on one core still sends 1.85 to 1.96 times the fewest, against 1.6, although in fewer messages and turns. A wave there lasts longer than the 5 s after which failovers pass unchecked: without that limit it sent 1.79 to 1.83.
+Gathering for 1 s changed nothing, which speaks against late detection as the cause. The limit carries promise 2, so it stays. Among 2,400 daemons the ordered partition sends fewer prefixes, 1.30 against 1.35.
+
+### The gaps
+
+| gap | now |
+| --- | --- |
+| a lone new route passed stopped withdrawals, and could trip a prefix limit | if the recipient lacks room, its withdrawals pass first |
+| ANSWER_ROUTE passed a gate, as did answers about rows that had changed before the wave | the outbox keeps an answer while a stopped row has left its path, or may have, and sends WAIT meanwhile |
+| a route that the kernel refused kept its router from "done" | it counts as answered, since it is withdrawn |
+| own routes and customers' with NO_EXPORT waited for stage 3 | they go in stage 0. The monitor's new check of the stages between colleagues found that |
+
+## Options of the first form
+
+These ran on earlier forms, in which a wave began at 256 rows unless stated, and there were no reports.
 
 ### How to bound a wait
 
@@ -122,10 +260,7 @@ The filtering chain, with 400 real daemons on four cores. Cells are processor se
 The chosen rule took the messages from 40–43, 8.5–9.4 and 25–26 million to 6.1, 4.0 and 5.4, and the harm in the partition from 78–100 router-seconds to 13. It gave up 300 to 1,100 waits in each event.
 
 In the dense mesh, unordered against patience 1.4 s, the messages were 3.8 → 1.7, 3.1 → 2.2 and 2.1 → 1.05 million. The heal's prefixes were 2.35 → 1.22 times the fewest.
-**But the partition's prefixes rose, from 1.34 to 1.58 times the fewest,** and a wait without bound did no better. The likely cause is that a wave ends before the last link is found cut, and so announces dead backups that a question would have caught. That was not traced.
-
-**Why no rule can be both strict and always ordered.** A neighbor that waits for a long chain behind it sends exactly what a neighbor sends that is never done. WAIT believes such a neighbor for 8 s. With 2 s, only evidence from others can extend a wait, and a router far ahead of the wave has none.
-Heartbeats that report progress further up would tell a stuck neighbor from an honest one, but not a forging one. Believing a report only when two ASes make it would stop one forger, at the cost of a steady flood. Neither was built.
+But the partition's prefixes rose, from 1.34 to 1.58 times the fewest, and a wait without bound did no better.
 
 **What the bound does not cover.** It holds at each router. While other neighbors deliver, a liar is waited for too. So one that is adjacent to several routers on a path may cost up to 0.9 s at each, and two that send large changes keep each other's gate closed until a deadline. A story shows the second.
 
@@ -169,9 +304,6 @@ The simulator with 10 ms links and a core for each router. Cells are seconds unt
 
 A wave follows the longest chain of providers, at two or three links for each AS, where unordered news follows the best path. A change has the same size on idle hosts as on crowded ones, so a size that orders one orders the other.
 
-**The way out is a change's duration:** begin a wave only when large changes have kept coming for a second. Idle repairs are over by then. That depends on the hosts' load in effect, which the design rules out, so it is not in the patch.
-One trial applied it to changed rows but not to tables. It left all six idle cuts in the tiered mesh and the chain within 2% of unordered, or faster. It was not run on crowded hosts.
-
 ### Smaller choices
 
 | choice | result |
@@ -186,38 +318,29 @@ One trial applied it to changed rows but not to tables. It left all six idle cut
 ## What failed, and wrong guesses
 
 - I expected a threshold of size to satisfy the idle mesh. It only moves the cost to larger events.
+- Judging what is unrelated by its size made failovers wait and routers loop. Only its cause tells.
 - I expected the bound to cost little, and it did in events of a few seconds. Its cost grows with the length of the wave.
 - Names were first written when a row was stopped, outside any round. The monitor caught a catalog being shown to a neighbor after its route had gone.
 - A recipient whose buffer was not empty at the start of a round missed its "busy", and no later turn made up for it.
 - "Done" could follow a first table while our own prefixes were still being originated. The check of "done" found that in the first 200 seeds.
 - Suspending merges while any neighbor was busy let a liar leak rows for ever. It now follows our own waiting.
+- I expected a duration of one second to satisfy both kinds of mesh. It satisfied neither.
+- One count of hops served both ways, so each report that came back down added to it. At 64 a marker counts as "done", and the order leaked: reports nearly doubled a cold start's messages. Each way now has its own count, and the limit is 250.
+- With 100 ms links, "done" came by a short way before "busy" by a longer one, and one loss made 2,400 waves on 84 sessions. Hence the three round trips of gathering.
+- Holding back all answers to a neighbor with stopped rows, and saying nothing, failed the monitor's check of questions.
 
-## What passes, and what was never run
+## Known limits
 
-- The order's 18 unit tests and 40 stories pass, and so do the router's unit tests. One of those was changed: in `ALargeTableIsAskedAboutOnlyInPart` the backup's source now abstains, since a wave would replace the questions that it counts.
-- The stories show that one loss crosses each session in one wave, with no route between ASes outside it, and no question. A neighbor that is never done, paused, cut off or sends routes for ever costs at most 2 s. They also cover upgrades in a wave, a cycle of providers, a deadline, an unrelated change, and a planted early "done".
-- Three campaign seeds in four use tiny sizes, and liars falsify markers. No seed failed among 300 plain ones, 120 with features, 90 with a route server, 60 each with liars, overlaps and upgrades, 30 with upgrades and overlaps, 12 with MEDs, 11 with storms and 3 with reloads.
-  Those, the other stories and the linter ran before the last rebase. After it, 90 plain seeds and 30 with upgrades ran again. An earlier form failed `--meds` seed 45 with a wait of 8 s, which did not recur with other timing and was not traced.
-- **The monitor is less strict in one way.** While markers show a wave, it lets routes and withdrawals wait, for at most 2 s after a neighbor became busy or another delivered. Its deadlines are unchanged. That change still needs an independent check.
-- **Never run:** the system tests, the sanitizers, the fuzzers, the dissector's change, a quiet machine, more than 600 daemons, several machines, and real daemons beside e0211dd8, BIRD, `[fib]`, reflectors, route servers or siblings. No test has a neighbor that is slow to read while it is busy.
+- The targets of the largest meshes were missed even with reports. Their cores were 90 to 99% busy, with no function above 2% of the profile, so what remains is work for each route.
+- With reports, the cold start of a chain of 1,000 on 8 cores was 10 to 20% slower than without the order. First announcements are cheap by name, so there is little for the order to save.
+- Output's rule 6, `crowding` and the holds stay. Standard BGP, distant links and neighbors that abstain have no wave, and rely on them.
+- A large failover, or any change to a row that is waiting, can wait for another wave: 2 s for one stuck neighbor, and 10 s for several. A loop of three or more ASes can last as long.
+- An unrelated backup is held until its question is answered, and that answer waits if rows of the same path are stopped.
+- A cycle of providers is not detected.
 
 ## What is left before it can land
 
-1. **Keep promise 2 under overload.** Repeat the chain of 200 on one core. Try keeping rule 6's pauses at routers that have given up a wait, and the rule for colleagues' routes below.
-2. **Decide the idle requirement.** Either accept the cost in deep chains and cold starts, or let a wave begin by its duration, tables included, and measure that on crowded hosts.
-3. **Decide the bound.** Run the overloaded cold start unordered, bounded and unbounded, and then the 10,000. If bounded is much worse than unbounded, the choices are heartbeats with WAIT's 8 s for a forger, or pacing the routes of a neighbor on which we have given up.
-4. **Trace the partition's extra prefixes.** A flooded LOSS could keep the gates closed while a router probes its own links.
-5. Run all of CI, with the sanitizers and the system tests. Tests with two Kestrels and more than 256 prefixes now begin with a wave.
-6. Write system tests with real daemons: e0211dd8, BIRD, `[fib]`, a reflector, a route server, siblings, a slow reader, and `upgrade` from e0211dd8 and in a wave.
-7. Add a fuzz seed with markers, a test of the record's decoder and of the dissector, and a saved state with markers.
-8. Check "done" on routers that let lone changes pass, and the stages between colleagues. The monitor checks only the final "done", on routers that allow no lone change.
-9. Close these known gaps:
-   - An unrelated change of more than 16 rows waits at closed gates. So does a lone one at the next router, if it left late after a hold or the kernel.
-   - A lone new route can pass withdrawals that a gate has stopped, and so may trip a tight prefix limit. No campaign has shown it.
-   - ANSWER_ROUTE is not barred by a gate, so it may vouch for a route whose withdrawal is stopped.
-   - A cycle of providers is not detected. It costs a wave up to 2 s, and does not count as done at once.
-   - The prototype let a colleague's route through a network to which we had also lost a link pass after 4 s. That is not built, and a chain of 1,000 once missed promise 2 without it.
-   - A kernel that refuses a route for good keeps its router from saying "done", so neighbors stop waiting for it.
-   - `explain` does not say that a route waits for a wave, and no command or metric shows `waves()` or `give_ups()`.
-10. Measure what the patch costs one large router, and in standard BGP.
-11. Write the changelog. Then try deleting rule 6 and `crowding`, and slowing BFD behind closed gates.
+1. Run the system tests and the history check on the third form. `test_waves.py` and `test_endless_waves.py` were written for the second, and some expect an unrelated change to wait.
+2. Have a tester repeat finds 1 to 9 on real daemons, above all the mixed mesh of find 6.
+3. Measure the third form among 1,000 and 2,400 daemons. If heals gain as little there as in the simulator's chain, let tables join a running wave, or do not land it.
+4. Have someone else read the monitor's changes. It takes the router's word for which rows "done" may leave behind, judges a wave's start by all neighbors' changes together, and does not know the limit of 10 s.

@@ -75,7 +75,7 @@ Medians of three runs. Its cores are computing / kernel / idle / stolen, and the
 
 - The cold start, the cuts, the partition and the heal agree within 8% in their last times. Their shares of the cores agree within 6 points.
 - **Returns do not repeat.** The carrier's took 1.43 s against the study's 3.04, and the large member's 0.63 against 1.42. The ranges overlap, and a return depends on when the last redial happens to come.
-- The lab counts up to 45% more turns in the cuts, and 11 to 17% more in the large events. The cause was not traced.
+- The lab counts up to 45% more turns in the cuts, and 11 to 17% more in the large events. [Ordered repair](ordered-repair.md#beside-routers-that-have-no-part) follows that up.
 - **A partition's last link is detected after 1.6 to 1.8 s,** where the study's limit assumes 0.4 s. The cores are saturated by then.
 - The study's 1 ms is too much for a small member, which needs 0.2 ms of each daemon.
 
@@ -157,3 +157,40 @@ The partition may have a small real cost. In each of the three pairs it took 3 t
 
 The last router waited for a core: 15.8 s in the cold start, 2.8 s in the partition and 3.8 s in the heal. In the partition it also waited 1.5 s for detection and 0.5 s for a hold, as with the old commit. So quick BFD gains nothing here, where the cores are saturated.
 It did 0.5 to 1.1 times the mean work, and no tail exceeded 0.45 s. No heal of either commit ended with a hold, so these runs do not test the fix of bug 1031.
+
+## After ordered repair
+
+Commit c3c4e2ac ran in turn with 3a5d69de, three times each, on 32 quiet cores. The mesh is the one above with the fresh seed 8407 and `--cut carrier,partition`, and the same lab ran both. Besides the order, the new commit has the fix of bug 1031. All ordered runs in this section still had [progress reports](ordered-repair.md#reports) and no limit of 10 s.
+Every run kept promises 1 to 4, with no reset, false suspicion or last resort. Cells are medians for the new commit.
+
+| event | limit, s | half | 90% | last (range) | CPU-s | cores: computing / kernel / idle | a daemon runs / waits for a core / sleeps | turns | prefixes sent / fewest | 3a5d69de's last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 2.98 | 12.79 | 13.61 | 13.8 (12.8–13.8) | 424 | 74/24/2 | 1/76/23 | 278 | 5,357 / 4,226 | 15.2; 15.0; 16.0 |
+| carrier's cut | 0.16 | 0.85 | 1.00 | 1.12 (1.07–1.17) | 28 | 63/18/19 | 1/51/48 | 57 | 1,348 / 1,079 | 1.43; 1.41; 1.56 |
+| its return | 0.16 | 1.07 | 1.18 | 1.23 (1.15–1.31) | 23 | 49/13/37 | 1/13/87 | 47 | 1,348 / 1,079 | 1.45; 1.60; 1.77 |
+| partition | 0.45 | 2.28 | 2.53 | 2.60 (2.59–2.66) | 73 | 75/16/9 | 1/57/42 | 117 | 3,317 / 2,554 | 3.32; 3.49; 3.53 |
+| heal | 0.45 | 2.26 | 2.55 | 2.64 (2.60–2.80) | 77 | 80/14/6 | 1/56/43 | 97 | 3,989 / 2,553 | 5.06; 8.53; 8.17 |
+
+**Every event is faster, but the large ones still take 4.6 to 5.9 times their limits.** The aims were 8 s for the cold start, 0.6 for a cut, 1.5 for the partition and 2 for the heal, and all are missed. Memory fell from 47.3 to 45.6 GiB.
+
+The last router waited for a core: 13.1 s in the cold start, 1.4 s in the partition and 2.0 s in the heal. It also waited 0.6 s for detection in the cut and 0.9 s in the partition, and 0.75 s for a redial in the return. It did 0.5 to 1.6 times the mean work, and tails are under 0.2 s.
+The cores are over 90% busy in the large events, and routers send only 1.3 to 1.6 times the fewest prefixes. So better coordination has little left to gain, and each route and turn must cost less.
+
+### 1,000 daemons on 8 cores
+
+Four meshes ran side by side, with seeds 8301 to 8303 and 8306. Cells are seconds for one run of 3a5d69de, and then for two of 3031a43f. Every run passed the lab's checks, with no reset, false suspicion or last resort.
+
+| mesh | cold start | carrier's cut | partition | heal |
+| --- | --- | --- | --- | --- |
+| dense | 33.7 → 25.3; 24.4 | 1.35 → 1.08; 1.05 | 11.5 → 8.2; 8.1 | 8.3 → 6.2; 6.7 |
+| chain | **23.2 → 28.1; 27.3** | **1.01 → 1.11; 1.26** | 15.7 → 11.4; 10.1 | 12.6 → 8.3; 8.5 |
+| many origins | 54.0 → 51.9; 47.7 | 3.40 → 3.32; 3.34 | **10.5 → 11.1; 11.2** | 13.5 → 10.0; 10.4 |
+| filtering chain | **31.9 → 36.5; 35.0** | | 32.6 → 30.4; 23.6 | 58.3 → 21.4; 23.0 |
+
+Bold cells are slower. The chains' cold starts send about 1.2 times the fewest prefixes, against twice before, and yet use 6 to 14% more processor time.
+
+### Beside other programs
+
+These ran once, on shared cores. Lines of three daemons carried waves with e0211dd8 in each place, and in all three. An `upgrade` from it during a large change ended no session.
+100 daemons with 60,000 prefixes (seed 8201, `--multi-origin 0.3`) kept all five promises through cuts and random faults, with `--bird 0.05` and with 40% of them on e0211dd8.
+**In that mix with e0211dd8, the partition took 3.7 and 1.9 s with the order, against 0.5 s in one run without.** [Ordered repair](ordered-repair.md#beside-routers-that-have-no-part) follows that up.
