@@ -75,7 +75,7 @@ Medians of three runs. Its cores are computing / kernel / idle / stolen, and the
 
 - The cold start, the cuts, the partition and the heal agree within 8% in their last times. Their shares of the cores agree within 6 points.
 - **Returns do not repeat.** The carrier's took 1.43 s against the study's 3.04, and the large member's 0.63 against 1.42. The ranges overlap, and a return depends on when the last redial happens to come.
-- The lab counts up to 45% more turns in the cuts, and 11 to 17% more in the large events. [Ordered repair](ordered-repair.md#beside-routers-that-have-no-part) follows that up.
+- The lab counts up to 45% more turns in the cuts, and 11 to 17% more in the large events. The cause was not traced.
 - **A partition's last link is detected after 1.6 to 1.8 s,** where the study's limit assumes 0.4 s. The cores are saturated by then.
 - The study's 1 ms is too much for a small member, which needs 0.2 ms of each daemon.
 
@@ -158,7 +158,9 @@ The partition may have a small real cost. In each of the three pairs it took 3 t
 The last router waited for a core: 15.8 s in the cold start, 2.8 s in the partition and 3.8 s in the heal. In the partition it also waited 1.5 s for detection and 0.5 s for a hold, as with the old commit. So quick BFD gains nothing here, where the cores are saturated.
 It did 0.5 to 1.1 times the mean work, and no tail exceeded 0.45 s. No heal of either commit ended with a hold, so these runs do not test the fix of bug 1031.
 
-## After ordered repair
+## With ordered repair
+
+These figures are of [a form that did not land](ordered-repair.md), which had progress reports. Its commits are not on main.
 
 Commit c3c4e2ac ran in turn with 3a5d69de, three times each, on 32 quiet cores. The mesh is the one above with the fresh seed 8407 and `--cut carrier,partition`, and the same lab ran both. Besides the order, the new commit has the fix of bug 1031. All ordered runs in this section still had [progress reports](ordered-repair.md#reports) and no limit of 10 s.
 Every run kept promises 1 to 4, with no reset, false suspicion or last resort. Cells are medians for the new commit.
