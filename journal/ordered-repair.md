@@ -45,7 +45,8 @@ A first full version, called *the first form* below, bounded each wait by 2 s. I
 
 A router's whole state in a wave is one number, the first stage that is closed. A marker carries that number, rounded to what matters to its receiver.
 
-**What starts a wave.** One neighbor, or links that fail together, change more than 2,048 rows within about a second, or a table of that many rows is sent. A router's first table to a neighbor needs only 257 prefixes.
+**What starts a wave.** One cause changes more than 2,048 rows within about a second, or a table of that many rows is sent. A router's first table to a neighbor needs only 257 prefixes.
+A cause is one neighbor's bad news, or all links that fail, or all neighbors' good news. So a failover is never swept into another cause's wave, but a new or better route can be.
 If a neighbor is a round trip of 1 ms or more away, such changes must also have kept coming for 100 round trips. The router where a wave begins waits until 30 ms and three round trips have passed without one, and 0.5 s at most.
 
 **What waits.** A row waits only if it is a wave's: a busy neighbor for which we are waiting sent it as such, or its cause began our own wave, or it is waiting already. Everything else passes, and a marker ahead of it says so. NAME records pass too.
