@@ -1,7 +1,7 @@
 # Ordered repair: one wave
 
 **This is a patch, [experiments/ordered-repair.patch](experiments/ordered-repair.patch), and it has not landed.** The files that are named below exist only once it is applied.
-Its tester refused the second form. The third mends most of those finds in the simulator, but no tester has seen it. [What is left](#what-is-left-before-it-can-land) is at the end.
+Its tester refused the second form. The third mends those finds, nearly all of them shown only in the simulator, and no tester has seen it. [What is left](#what-is-left-before-it-can-land) is at the end.
 
 | form | what waits | how long | its figures are under |
 | --- | --- | --- | --- |
@@ -17,7 +17,7 @@ Its tester refused the second form. The third mends most of those finds in the s
 | 1, 4 | Two busy neighbors, or six in turn, kept the gates closed for ever | Bounded by 10 s, and only a wave's rows wait |
 | 2, 3 | A drain sent no tags in a wave, and a leaving aggregate left a gap | Mended in the second form: such a router abstains |
 | 5, 8 | One stuck neighbor beside honest churn cost 10 s in every 14 | Mended. In the stories it costs under 2 s, once |
-| 6 | With 40% of the routers on e0211dd8, a partition took 2.5 s for 0.7 | **Not known.** The likely cause is gone, since "done" waits for no hold, but that mesh has not been run |
+| 6 | With 40% of the routers on e0211dd8, a partition took 2.5 s for 0.7 | Likely mended, since "done" waits for no hold. Nine runs took 0.53 to 0.60 s, against 0.48 to 0.60 without order. But the 40% ran 4b15e60b, and the second form was not run on that mix |
 | 7 | An unrelated failover had no route for 9.6 s | Mended: under 0.1 s in the story, against 9 s. A failover that is large enough to be a wave still waits |
 | 9 | Two iBGP routers sent each other the same packets for 9.8 s | Mended for changes of any size, and for two peers: under 0.05 s in the stories, against 9 s |
 
@@ -77,29 +77,47 @@ The simulator's cores are plain queues, which batch input as well as the daemon'
 
 ## The third form
 
-These are single runs of `kestrel-sim waves --cores 2 --slowness 3 --delay 0.1`, with 200 routers. Small changes to the code move the counts by up to a tenth.
-Cells are thousands of messages, and then prefixes against the fewest. The fewest of a heal counts whole tables even on sessions that had not ended, so compare those only along a row.
+**1,500 real daemons on 20 quiet cores** ran three times in turn with 4b15e60b, which has no order. Every run passed the lab's checks, with no reset, false suspicion or last resort.
+The mesh is `--seed 8517 --members 375 --prefixes 700000 --heavy-tail --multi-origin 0.02 --churn 10 --churn-seconds 2 --cut partition --brief`. The mixed meshes of find 6 ran beside it, on other cores.
+
+| | seconds | prefixes, against the fewest |
+| --- | --- | --- |
+| cold start | 9.9–12.3 → 9.0–9.5 | 1.70–1.78 → 1.27–1.30 |
+| partition | 3.1–3.7 → 2.3–2.5 | 1.44–1.45 → 1.36 |
+| heal | 2.7–3.0 → 2.4–2.6 | 2.8–3.1 → 2.0–2.1 |
+
+A whole run sent 24 million messages for 35 to 36, and used 316 to 326 processor seconds for 353 to 404.
+
+**The simulator** ran `kestrel-sim waves --cores 2 --slowness 3 --delay 0.1` with 200 routers. Cells are means of three seeds: thousands of messages, and then prefixes against the fewest.
+Seeds differ by up to a third in the chain. The fewest of a heal may count whole tables on sessions that had not ended, so compare those only along a row.
 
 | | no order | second form | third form |
 | --- | --- | --- | --- |
-| tiered: cold start | 188; 1.27 | 88; 1.17 | 85; 1.15 |
-| partition | 303; 1.46 | 222; 1.43 | 268; 1.44 |
-| heal | 203; 1.56 | 102; 1.14 | 144; 1.17 |
-| dense: cold start | 469; 1.19 | 207; 1.19 | 197; 1.18 |
-| partition | 390; 1.15 | 386; 1.25 | 383; 1.15 |
-| heal | 273; 1.47 | 251; 1.45 | 260; **1.55** |
-| filtering chain: cold start | 2,412; 1.68 | 1,278; 1.27 | 1,578; 1.42 |
-| partition | 965; 1.80 | 1,140; 2.51 | 924; **1.88** |
-| heal | 2,166; 2.34 | 1,302; 1.46 | 1,992; 2.07 |
+| tiered: cold start | 164; 1.22 | 87; 1.17 | 83; 1.16 |
+| partition | 295; 1.47 | 224; 1.47 | 261; 1.41 |
+| heal | 204; 1.50 | 102; 1.14 | 117; 1.16 |
+| dense: cold start | 433; 1.16 | 205; 1.18 | 194; 1.18 |
+| partition | 385; 1.16 | 379; 1.24 | 382; 1.17 |
+| heal | 267; 1.50 | 246; 1.45 | 253; 1.48 |
+| filtering chain, `--slowness 1`: cold start | 2,611; 1.83 | 1,075; 1.17 | 1,419; 1.37 |
+| partition | 885; 1.77 | 792; 2.01 | 884; **1.85** |
+| heal | 2,363; 2.50 | 1,074; 1.31 | 1,606; 1.76 |
+| filtering chain: cold start | 2,980; 1.79 | 1,299; 1.26 | 1,840; 1.52 |
+| partition | 985; 1.80 | 982; 2.24 | 988; **1.92** |
+| heal | 2,348; 2.36 | 1,364; 1.51 | **2,362**; 2.24 |
 
 The tiered mesh is `--prefixes 60000 --heavy-tail --multi-origin 0.3 --seed 33`, and the dense one `--prefixes 100000 --heavy-tail --multi-origin 0.06 --seed 21`. The chain is `--members 64 --prefixes 50000 --seed 58`, with filters as above.
 
-**Provenance costs much of the gain in heals.** A row that has once left the wave passes every later router, unless enough such rows come from one neighbor to start another. Rows leave through small tables and waits that are given up.
-With `--probes`, the chain's cold start sent 2,239 thousand messages, against 2,760 without order and 1,321 in the second form. Its heal then gained nothing. Why unrelated changes cost so much was not traced.
+**Provenance costs much of the gain in the filtering chain,** and all of it in a heal that lasts over 10 s. Its partition is a quarter slower than without order.
+A row that has once left the wave passes every later router, unless enough such rows come together to start another. They likely leave through small tables and waits that are given up.
 
-The slowest 1% of unrelated changes in the chain's partition took 1.5 s, against 1.6 without order and 5.7 in the second form. In cold starts they took 4.7 to 6.8 s, against 2.3 to 3.7 without order. Those likely travel inside first tables.
+With `--probes` and one seed, the slowest 1% of unrelated changes in the chain's partition took 1.5 s, against 1.6 without order and 5.7 in the second form.
+**In cold starts they took 4.7 to 6.8 s, against 2.3 to 3.7 without order,** and in the tiered heal 2.9 s against 2.5. Those are new prefixes, which likely travel with first tables and other good news.
 
-Each of these changed one rule of an earlier draft, in which a waiting row's next change could pass. Cells are thousands of messages in the filtering chain.
+In the chain with `--slowness 1`, a heal sent 2,039 thousand messages while each neighbor's good news counted apart, and 1,606 once all counted together. Counting bad news together too gave 1,379, but would sweep unrelated failovers into a wave.
+Letting every table that is sent in a wave join it gave 2,025, which is no gain.
+
+Each of these changed one rule of an earlier draft, in which a waiting row's next change could pass. Cells are thousands of messages in the filtering chain, from one seed, so differences under a fifth prove nothing.
 
 | rule | cold start | heal | taken |
 | --- | --- | --- | --- |
@@ -107,7 +125,7 @@ Each of these changed one rule of an earlier draft, in which a waiting row's nex
 | **a row that is waiting stays in its wave** | 1,604 | 2,009 | yes |
 | so does every row that the wave has changed | 1,748 | 2,370 | no |
 | any table that is sent in a wave is part of it | 2,137 | 2,027 | no: a returning link is an unrelated change |
-| both of the last two | 1,584 | 1,626 | no, but it is the best way to regain the heal |
+| both of the last two | 1,584 | 1,626 | no, but worth another try |
 | all that a busy neighbor sends waits, however it is marked | 1,583 | 2,265 | no: that is find 7 at the next router |
 | a neighbor that was given up can be excused again | 2,002 | 2,195 | no: find 8 |
 | later waves excuse in full | 2,105 | 2,241 | no: find 5 |
@@ -341,7 +359,7 @@ A wave follows the longest chain of providers, at two or three links for each AS
 
 ## What is left before it can land
 
-1. Run the system tests and the history check on the third form. `test_waves.py` and `test_endless_waves.py` were written for the second, and some expect an unrelated change to wait.
-2. Have a tester repeat finds 1 to 9 on real daemons, above all the mixed mesh of find 6.
-3. Measure the third form among 1,000 and 2,400 daemons. If heals gain as little there as in the simulator's chain, let tables join a running wave, or do not land it.
+1. Run the system tests and the history check on the third form. None has run on it. The tests of a leaving aggregate and of a paused daemon may no longer meet a gate, and then need routes that are sent as a wave.
+2. Have a tester repeat finds 1 to 9 on real daemons, with e0211dd8 itself in the mixed mesh.
+3. Measure the third form among 2,400 daemons, and in the real filtering chain, where the simulator shows little gain. Trace the slow new prefixes of a cold start.
 4. Have someone else read the monitor's changes. It takes the router's word for which rows "done" may leave behind, judges a wave's start by all neighbors' changes together, and does not know the limit of 10 s.
