@@ -23,6 +23,17 @@ class RowSet {
     return index < words_.size() ? words_[index] : 0;
   }
 
+  // Whether some row is in both sets, and not in the third.
+  [[nodiscard]] bool meets(const RowSet& other, const RowSet& except) const {
+    for (std::size_t group = 0; !empty() && group < summary_.size(); ++group) {
+      for (const unsigned at : SetBits{summary_[group]}) {
+        const std::size_t index = group * 64 + at;
+        if ((words_[index] & other.word(index) & ~except.word(index)) != 0) return true;
+      }
+    }
+    return false;
+  }
+
   // It must not be empty.
   [[nodiscard]] RowId first() const {
     const auto group =

@@ -25,9 +25,11 @@ struct Tally {
   std::uint64_t leases_ended = 0;
   std::uint64_t second_choices = 0;  // sent to a route server's client in place of the best
   std::uint64_t questions = 0;
-  std::uint64_t losses = 0;  // LOSS records
-  std::uint64_t hidden = 0;  // routes found rightly kept from a neighbor by an aggregate
-  std::uint64_t lies = 0;    // records lost, changed or invented
+  std::uint64_t waves = 0;      // that have ended, once for each neighbor
+  std::uint64_t unordered = 0;  // routes sent to another AS outside any
+  std::uint64_t losses = 0;     // LOSS records
+  std::uint64_t hidden = 0;     // routes found rightly kept from a neighbor by an aggregate
+  std::uint64_t lies = 0;       // records lost, changed or invented
 
   Tally& operator+=(const Tally& other);
 };
@@ -130,13 +132,22 @@ class Monitor : private NeighborObserver, private TableObserver {
   void note_loss(const LiveSession& session, const catalogs::Loss& loss);
   void hear_questions(Socket& socket, const Transcript::Statement& statement) const;
   void check_answers() const;
+  bool note_markers(const LiveSession& session, std::span<const catalogs::Record> records,
+                    Transcript::Statement& statement);
+  void hear_marker(Socket& socket, const Transcript::Statement& statement);
+  void excuse_others(const Transcript& delivering) const;
+  void note_provenance(const Prefix& prefix);
+  void count_change(const Prefix& prefix);
+  void check_done(const LiveSession& session, std::uint8_t stage) const;
+  [[nodiscard]] bool is_let_pass(const Prefix& prefix) const;
+  [[nodiscard]] Instant end_of_gates(const Prefix& prefix) const;
   void note_installation(const Prefix& prefix);
   void check_withdrawal_may_wait(const LiveSession& session, const Prefix& prefix) const;
   void check_route_may_wait(const LiveSession& session, const Prefix& prefix,
                             const Transcript::Told& told) const;
   void hear_replies(Socket& socket, const Transcript::Statement& statement) const;
   void note_routes(const LiveSession& session, std::vector<Prefix> prefixes,
-                   const Transcript::SharedAttributes& attributes);
+                   const Transcript::SharedAttributes& attributes, bool is_in_a_wave);
   void note_withdrawal(const LiveSession& session, const Prefix& prefix);
   void note_announcement(const LiveSession& session, const Prefix& prefix,
                          const Transcript::SharedAttributes& attributes);
@@ -226,6 +237,14 @@ class Monitor : private NeighborObserver, private TableObserver {
   bool removes_meds_ = removes_meds();
   Instant audit_at_ = never;
   Instant last_loss_due_;
+  Instant last_change_;
+  Instant said_busy_at_;
+  ByPrefix<Instant> brought_at_;       // by a wave, since their last changes
+  std::set<Prefix> of_wave_;           // their last changes may be a wave's
+  std::deque<Instant> other_changes_;  // the recent ones
+  ByPrefix<Instant> counted_at_;       // among those
+  std::vector<Prefix> just_changed_;   // at the last of those times, and not yet of a wave
+  mutable Instant gates_ended_at_;     // as last worked out
   std::uint64_t last_resorts_ = 0;
 };
 

@@ -45,6 +45,8 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
       message, {session.plan->families, {.internal = true}}, witness_.library);
   catalogs::require(!meaning.has_faulty_specimen, "a specimen is faulty");
   Transcript::Statement statement{.end = transcript.parsed};
+  const std::uint8_t stage_before = transcript.stage;
+  const bool is_done = note_markers(session, meaning.records, statement);
   for (const catalogs::Record& record : meaning.records) {
     catalogs::require(
         catalogs::is_allowed(record.kind,
@@ -57,19 +59,20 @@ void Monitor::note_catalog_message(const LiveSession& session, Bytes message) tr
     }
     if (record.kind == body || record.kind == forget) transcript.wanted.erase(record.number);
     if (record.kind == loss) note_loss(session, record.loss);
-    if (record.kind == body) ++tally_.bodies;
     if (record.kind == refuse) ++tally_.refusals;
     note_question_or_reply(session, record, statement);
     if (record.is_reply()) statement.replies.push_back(record);
   }
+  tally_.bodies += std::ranges::count(meaning.records, body, &catalogs::Record::kind);
   statement.only_forgets = std::ranges::all_of(
       meaning.records, [](const catalogs::Record& record) { return record.kind == forget; });
   transcript.under_way.push_back(std::move(statement));
   if (!meaning.routes.empty()) ++tally_.messages;
   for (auto& [prefixes, attributes] : meaning.routes) {
     if (attributes) tally_.announced_by_name += prefixes.size();
-    note_routes(session, std::move(prefixes), attributes);
+    note_routes(session, std::move(prefixes), attributes, transcript.has_said_busy || is_done);
   }
+  if (is_done || transcript.stage > stage_before) check_done(session, transcript.stage);
 } catch (const catalogs::Breach& breach) {
   fail(fmt::format("broke a rule of catalogs towards r{}: {}", session.plan->who.index,
                    breach.what()));
