@@ -69,17 +69,8 @@ void Installer::put(Slot source, RowId row, OfferId offer) {
     ++dropped_of(source);
     emptied_prefixes_ += routes.offer_at(0) == OfferId::none ? size : 0;
   }
-  Source& from = table_.sources[source];
-  const auto count = [&](OfferId id, std::ptrdiff_t prefixes) {
-    if (id == OfferId::none) return;
-    from.received += prefixes;
-    from.received_of[family_of(id)] += prefixes;
-    if (!table_.offers.rank(id).is_eligible()) return;
-    from.accepted += prefixes;
-    from.accepted_of[family_of(id)] += prefixes;
-  };
-  count(offer, size);
-  count(before, -std::ptrdiff_t{size});
+  count(table_.sources[source], offer, size);
+  count(table_.sources[source], before, -std::ptrdiff_t{size});
   note_change(row, before, offer);
 }
 
@@ -101,7 +92,7 @@ inline bool Installer::may_alter_decision(const Row& row, OfferId before, OfferI
          choose_by_rank(table_, std::array{row.installed, after}) != row.installed;
 }
 
-inline void Installer::note_change(RowId row, OfferId before, OfferId after) {
+void Installer::note_change(RowId row, OfferId before, OfferId after) {
   if (may_alter_decision(table_.rows[row], before, after)) {
     undecided_.add(row);
     is_news_of_a_wave_ ? brought_.add(row) : void(brought_.remove(row));
@@ -127,6 +118,7 @@ void Installer::end_event() {
 }
 
 void Installer::set_label(PrefixGroup group, Label label) {
+  store_intake_in(group.page);
   table_.rows.for_each_row(group, [&](PrefixGroup part, RowId row) {
     const std::span<const OfferId> offers = table_.rows[row].offers();
     for (const OfferId old : std::vector(offers.begin(), offers.end())) {

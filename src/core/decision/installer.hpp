@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "core/decision/intake.hpp"
 #include "core/decision/change_feed.hpp"
 #include "core/decision/edit_planner.hpp"
 #include "core/table/shelving.hpp"
@@ -18,11 +19,21 @@ class Installer : private RowFollower {
   void store(Slot source, std::span<const Edit> edits);
   // The same for what the source has just said, whether or not that is a change.
   void store_news(Slot source, std::span<const Edit> edits) {
+    for (const Edit& edit : intake_.has_any_of(source) ? edits : edits.first(0))
+      store_intake_in(edit.page);
     if (before_news_) before_news_(source, edits);
     is_news_of_a_wave_ = sends_wave_ && sends_wave_(source);
     store(source, edits);
     is_news_of_a_wave_ = false;
   }
+  // The same for part of a table, which may wait in the intake. The source must have no stale
+  // offers, and no limit on its origins.
+  void store_bulk(Slot source, std::span<const Edit> edits);
+  void store_intake_in(PageId page);
+  void store_whole_intake();
+  [[nodiscard]] bool has_room_for_an_intake() const;
+  Intake& intake() { return intake_; }
+  [[nodiscard]] const Intake& intake() const { return intake_; }
   void ask_who_sends_waves(std::function<bool(Slot)> ask) { sends_wave_ = std::move(ask); }
   // The undecided rows whose last news came with a wave.
   [[nodiscard]] const RowSet& brought_by_waves() const { return brought_; }
@@ -39,6 +50,7 @@ class Installer : private RowFollower {
   // For loose prefixes that have none. Their routes do not change, though their offers' ids may.
   void set_label(PrefixGroup group, Label label);
   std::expected<Catalog*, ShelvingFault> add_catalog(const CatalogBody& body, Slot from) {
+    store_whole_intake();  // its prefixes may become twins
     return shelve(table_, body, from);
   }
   // Gives routes that were in the table first the name of the catalog that was cut for them. They
@@ -95,6 +107,17 @@ class Installer : private RowFollower {
 
   void put_twins(Slot source, std::size_t first, std::size_t count);
   void put(Slot source, RowId row, OfferId offer);
+  void split_for(PageId page, std::span<Intake::Entry> entries);
+  void put_all(RowId row, std::span<OfferId> offers);
+  void count(Source& from, OfferId offer, std::ptrdiff_t prefixes) {
+    if (offer == OfferId::none) return;
+    offered_prefixes_ += prefixes;
+    from.received += prefixes;
+    from.received_of[family_of(offer)] += prefixes;
+    if (!table_.offers.rank(offer).is_eligible()) return;
+    from.accepted += prefixes;
+    from.accepted_of[family_of(offer)] += prefixes;
+  }
   [[nodiscard]] bool may_alter_decision(const Row& row, OfferId before, OfferId after) const;
   void note_change(RowId row, OfferId before, OfferId after);
   void rename(PrefixGroup ids, OfferId before, OfferId after);
@@ -113,6 +136,11 @@ class Installer : private RowFollower {
   std::vector<std::uint32_t> whole_;
   std::vector<std::uint32_t> fitted_;
   std::size_t growth_ = 0;  // in bytes, during store()
+
+  Intake intake_;
+  std::size_t offered_prefixes_ = 0;  // by all sources together
+  std::vector<OfferId> merged_;
+  std::vector<OfferId> replacing_;
 
   RowSet undecided_;
   RowSet brought_;

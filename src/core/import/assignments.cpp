@@ -21,7 +21,7 @@ Assignments::Ticket Assignments::ticket_for(Offer::Words words) {
   return Ticket{std::to_underlying(last) + 1};
 }
 
-bool Assignments::install(Slot source) {
+bool Assignments::install(Slot source, bool may_wait) {
   OfferStore& offers = table_.offers;
   // In one burst: a prefetch on its own waits for its page to be looked up.
   for (const Wanted& wanted : std::span{wanted_}.subspan(1)) offers.prefetch_index(wanted.hash);
@@ -42,7 +42,7 @@ bool Assignments::install(Slot source) {
     }
     edits_.push_back({prefixes, page, offer});
   }
-  installer_.store_news(source, edits_);
+  may_wait ? installer_.store_bulk(source, edits_) : installer_.store_news(source, edits_);
   edits_.clear();
   pending_.clear();
   words_.clear();

@@ -35,8 +35,8 @@ class Assignments {
     pending_.push_back({group.prefixes, group.page, ticket});
   }
 
-  // False if there was no room for some offer.
-  bool install(Slot source);
+  // False if there was no room for some offer. With `may_wait`, they may go to the intake.
+  bool install(Slot source, bool may_wait = false);
 
  private:
   struct Wanted {

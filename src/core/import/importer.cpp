@@ -42,9 +42,9 @@ std::size_t Importer::add_alike(Bytes& input) {
   return count;
 }
 
-bool Importer::commit(Slot source) {
+bool Importer::commit(Slot source, bool may_wait) {
   series_.end();
-  return batch_.apply(source);
+  return batch_.apply(source, may_wait);
 }
 
 void Importer::announce_by_class(const ImportProfile& profile, const Update& update, Nlri nlri) {

@@ -18,8 +18,8 @@ class Importer {
   // only in their prefixes and label. Takes them off, and returns how many they were.
   std::size_t add_alike(Bytes& input);
   [[nodiscard]] bool wants_commit() const { return batch_.is_full(); }
-  // False if the table had no room for something.
-  bool commit(Slot source);
+  // False if the table had no room for something. With `may_wait`, routes may go to the intake.
+  bool commit(Slot source, bool may_wait = false);
 
  private:
   struct ClassifiedPrefix {

@@ -53,7 +53,7 @@ void OfferBatch::add_first_set(std::size_t number) {
           Offer{assignments_.words_of(block.ticket)});
 }
 
-bool OfferBatch::apply(Slot source) {
+bool OfferBatch::apply(Slot source, bool may_wait) {
   if (blocks_.empty()) return true;
   std::fill_n(nlri_.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
   for (std::size_t number = 0; source == local_slot && number < blocks_.size(); ++number) {
@@ -82,7 +82,7 @@ bool OfferBatch::apply(Slot source) {
   blocks_.clear();
   sets_.clear();
   lists_.clear();
-  return assignments_.install(source) && had_room;
+  return assignments_.install(source, may_wait) && had_room;
 }
 
 inline void OfferBatch::enter(const Block& block, const Run& run) {

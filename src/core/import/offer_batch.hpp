@@ -31,8 +31,8 @@ class OfferBatch {
   void withdraw(Nlri nlri) { announce(nlri, {}); }
   // Enough to overlap the waits, and little enough that what was prefetched stays in the cache.
   [[nodiscard]] bool is_full() const { return blocks_.size() >= 48 || nlri_.size() >= 8000; }
-  // False if the table had no room for something.
-  bool apply(Slot source);
+  // False if the table had no room for something. With `may_wait`, it may go to the intake.
+  bool apply(Slot source, bool may_wait = false);
 
  private:
   using Ticket = Assignments::Ticket;

@@ -39,7 +39,8 @@ bool FirstTables::is_table_incomplete() {
   const bool lacks_records = router_.settings().roas && router_.settings().roas->is_awaited() &&
                              std::ranges::any_of(router_.neighbors(), is_validated);
   return std::exchange(lacked_records_, lacks_records) || lacks_records ||
-         router_.rib().is_revising() || router_.originator().is_busy();
+         router_.rib().is_revising() || router_.originator().is_busy() ||
+         !router_.rib().intake().empty();
 }
 
 bool FirstTables::are_awaited() {

@@ -127,7 +127,8 @@ void Housekeeper::plan_freeing_ids(Instant now) {
 
 PrefixMask Housekeeper::dead_ids(PageId page) const {
   const Table& table = parts_.table;
-  if (table.catalogs.role(page).catalog != no_catalog) return 0;
+  if (table.catalogs.role(page).catalog != no_catalog || parts_.installer.intake().has_any_in(page))
+    return 0;
   return table.prefixes.used(page) & ~table.rows.page(page).listed() & ~table.twins.in_page(page);
 }
 
@@ -221,6 +222,7 @@ void Housekeeper::free_offers_of(std::span<const Slot> sources) {
     for (const OfferId offer : table.rows[row].offers()) census.keep(offer);
   }
   for (const Slot source : sources) parts_.installer.dropped_of(source) = 0;
+  parts_.installer.intake().keep_offers(census);
   parts_.exporter.waits().keep_held_routes(census);
   parts_.exporter.forget_offers([&](OfferId id) {
     return !census.has(number_of(id)) &&

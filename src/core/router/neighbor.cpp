@@ -213,6 +213,7 @@ void Neighbor::set_draining(bool draining, Linger linger) {
 Bytes Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
   reading_.effort = 0;
   const bool had_sent_its_table = is_established() && has_sent_its_table();
+  bytes_in_read_ = bytes.size();
   const Bytes unread = session_.received(id, bytes, now);
   if (is_established()) {
     note_heard(now);
@@ -563,7 +564,7 @@ void Neighbor::refresh_requested(Family family) { parts_.rib.exporter().resend(s
 
 // Rejected routes are stored too, so they count towards the limit.
 std::expected<void, Notification> Neighbor::commit_input() {
-  if (!parts_.rib.importer().commit(slot_)) return table_is_full();
+  if (!commit_routes()) return table_is_full();
   const LimitUse use = tightest_limit(config_);
   const std::optional<std::string> excess =
       use.is_exceeded() ? fmt::format("more than {} {}prefixes", use.limit,

@@ -226,7 +226,7 @@ class Neighbor : private SessionListener {
     return config.mrt && is_established() && session_.established()->agreement.catalogs;
   }
   // It has sent an End-of-RIB for each family of the session.
-  [[nodiscard]] bool has_sent_its_table() const { return still_sending_ == PerFamily<bool>{}; }
+  [[nodiscard]] bool has_sent_its_table() const;
   // It has not, but RFC 4724 §4 binds it to.
   [[nodiscard]] bool owes_end_of_rib() const;
   [[nodiscard]] bool is_suspect() const { return link_state() != SourceState::usable; }
@@ -304,6 +304,8 @@ class Neighbor : private SessionListener {
   std::unexpected<Notification> pass_limit(const std::string& excess);
   std::expected<Update*, Notification> decode(Bytes body, Instant now);
   std::expected<void, Notification> commit_input();
+  bool commit_routes();
+  [[nodiscard]] bool may_pass_a_limit(std::size_t more_prefixes) const;
   [[nodiscard]] bool is_bfd_up() const { return std::string_view{bfd_state_} == "up"; }
   void disable_if_told_to(Instant now);
   void review_quarantine(Instant now);
@@ -359,6 +361,7 @@ class Neighbor : private SessionListener {
   std::optional<Offence> offence_;
   Quarantine quarantine_;
   PerFamily<bool> still_sending_;
+  std::size_t bytes_in_read_ = 0;
   const char* bfd_state_ = "down";
   BfdTimes bfd_times_;
   // Each accusation is a chance to take a stall for a cut, and losses may never end. A flapping

@@ -42,10 +42,12 @@ void Neighbor::begin_help(bool was_cut, Instant now) {
   note_loss();
   const Connection& ended = *session_.established();
   const std::unique_ptr<RestartHelp> earlier = std::move(help_);
-  if (was_cut || received() == 0 || !ended.agreement.theirs.restarts_gracefully()) return;
+  const bool has_routes = received() != 0 || parts_.rib.intake().has_any_of(slot_);
+  if (was_cut || !has_routes || !ended.agreement.theirs.restarts_gracefully()) return;
   auto help =
       RestartHelp::after(ended, config_.session.graceful_restart, ended.last_heard(now), now);
   if (!help) return;
+  if (parts_.rib.intake().has_any_of(slot_)) parts_.rib.installer().store_whole_intake();
   Instant older_until = never;
   if (earlier && stale() > 0) {
     // RFC 8538 §4.1 keeps what RFC 4724 §4.2 would delete. But stale routes escape the prefix

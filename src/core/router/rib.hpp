@@ -103,6 +103,7 @@ class Rib {
   [[nodiscard]] const Table& table() const { return table_; }
   Budget& budget() { return table_.budget; }
   [[nodiscard]] const Installer& installer() const { return installer_; }
+  [[nodiscard]] const Intake& intake() const { return installer_.intake(); }
   StaleRoutes& stale_routes() { return stale_; }
   [[nodiscard]] const StaleRoutes& stale_routes() const { return stale_; }
   Installer& installer() { return installer_; }
@@ -121,6 +122,8 @@ class Rib {
 
  private:
   void change_state(Slot slot, SourceState state);
+  void store_intake(Instant now, std::size_t rows_in_a_slice);
+  void reassess_after_intake();
   void originate(std::size_t rows_in_a_slice);
   void follow_costs();
   void sweep(std::size_t rows_in_a_slice);
@@ -141,6 +144,8 @@ class Rib {
                             [this] { return is_settled(); }}};
   std::unique_ptr<KernelTable> kernel_;
   std::vector<ImportProfile> import_profiles_;  // by slot
+  // Their sources had offers in the intake, and the table may have been in the middle of a change.
+  std::vector<std::pair<Slot, std::optional<AffectedRoutes>>> reassessments_put_off_;
   std::vector<RowId> rows_;
   // Until every row has followed the last import policy. Next hops may keep the walk going longer.
   std::size_t steps_to_new_policy_ = 0;

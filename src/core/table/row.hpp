@@ -98,10 +98,13 @@ class Row {
   // This row must have none.
   void copy_routes_of(const Row& other) {
     installed = other.installed;
-    const std::span<const OfferId> theirs = other.offers();
-    if (theirs.size() > near_.size()) move_to(theirs.size() + 1);
-    std::ranges::copy(theirs, data());
-    set_count(theirs.size());
+    set_offers(other.offers(), 1);
+  }
+  // They must be no fewer than it has. If it must grow, it takes room for `spare` more.
+  void set_offers(std::span<const OfferId> all, std::size_t spare = 0) {
+    if (all.size() > (is_wide() ? wide().room : near_.size())) move_to(all.size() + spare);
+    std::ranges::copy(all, data());
+    set_count(all.size());
   }
   void clear() {
     if (is_wide()) delete[] wide().offers;

@@ -1,0 +1,141 @@
+// How offers enter the intake, and leave it for their rows.
+
+#include "core/decision/installer.hpp"
+
+namespace kestrel {
+namespace {
+
+// Narrower rows lie in half a cache line, and smaller tables in the cache.
+constexpr std::size_t least_offers_of_a_prefix = 7;
+constexpr std::size_t least_prefixes = 16 << 10;
+// A sender is refused for what its offers take in the rows, which must not come as a surprise.
+constexpr std::size_t least_spare_bytes = 64 << 20;
+
+constexpr auto any_row = [](RowId /*row*/) { return true; };
+
+}  // namespace
+
+bool Installer::has_room_for_an_intake() const {
+  return table_.budget.spare() >= least_spare_bytes;
+}
+
+// A prefix's first route does not wait, and neither does one that a catalog lists. A batch with a
+// withdrawal goes as a whole, so that its order stays.
+void Installer::store_bulk(Slot source, std::span<const Edit> edits) {
+  const std::size_t prefixes = table_.prefixes.size();
+  if (prefixes < least_prefixes || offered_prefixes_ < least_offers_of_a_prefix * prefixes ||
+      !has_room_for_an_intake() || (sends_wave_ && sends_wave_(source)) ||
+      std::ranges::count(edits, OfferId::none, &Edit::offer) != 0) {
+    store_news(source, edits);
+    return;
+  }
+  std::vector<Edit> at_once;
+  std::vector<PageId> full_pages;
+  for (const Edit& edit : edits) intake_.prefetch(edit.page);
+  for (const auto [places, page, offer] : edits) {
+    const PrefixMask waiting = places & table_.rows.page(page).listed() & ~table_.listed(page);
+    if (waiting != places) at_once.push_back({places & ~waiting, page, offer});
+    if (waiting != 0 && intake_.add(source, {page, waiting}, offer)) full_pages.push_back(page);
+  }
+  effort::spend(2 * edits.size());
+  for (const PageId page : full_pages) store_intake_in(page);
+  if (!at_once.empty()) store_news(source, at_once);
+}
+
+void Installer::store_whole_intake() {
+  while (!intake_.empty()) store_intake_in(intake_.next_page());
+}
+
+void Installer::store_intake_in(PageId page) {
+  std::vector<Intake::Entry> entries = intake_.take(page);
+  if (entries.empty()) return;
+  const Rows& rows = table_.rows;
+  for (const RowId row : rows.page(page).runs()) rows.prefetch(row);
+  for (const Intake::Entry& entry : entries) table_.offers.prefetch(entry.offer);
+  for (const RowId row : rows.page(page).runs()) {
+    rows[row].prefetch_offers();
+    table_.offers.prefetch(rows[row].installed);
+  }
+  split_for(page, entries);
+
+  // A row is known by its first prefix. Each gets a list of its entries, in their order.
+  PrefixMask firsts = 0;
+  rows.for_each_row({page, rows.page(page).listed()},
+                    [&](PrefixGroup ids, RowId /*row*/) { firsts |= bit(lowest_bit(ids.prefixes)); });
+  const auto lists = std::make_unique_for_overwrite<OfferId[]>(page_size * entries.size());
+  std::array<std::size_t, page_size> counts{};
+  for (const Intake::Entry& entry : entries) {
+    for (const unsigned first : SetBits{entry.prefixes & firsts})
+      lists[first * entries.size() + counts[first]++] = entry.offer;
+  }
+  // These changes are old, so they are not lone, and keep no other from being so.
+  const std::size_t rows_in_event = in_event_.size();
+  for (const unsigned first : SetBits{firsts}) {
+    if (counts[first] == 0) continue;
+    put_all(rows.row_of(prefix_id(page, first)), {&lists[first * entries.size()], counts[first]});
+  }
+  in_event_.resize(rows_in_event);
+}
+
+// Afterwards each entry's prefixes are whole rows. One whose source is refused may have none left.
+void Installer::split_for(PageId page, std::span<Intake::Entry> entries) {
+  std::array<PrefixMask, page_size> members{};  // of each place's row
+  const auto look_up = [&](PrefixMask places) {
+    table_.rows.for_each_row({page, places}, [&](PrefixGroup ids, RowId /*row*/) {
+      for (const unsigned place : SetBits{ids.prefixes}) members[place] = ids.prefixes;
+    });
+  };
+  look_up(table_.rows.page(page).listed());
+  for (Intake::Entry& entry : entries) {
+    PrefixMask touched = 0;
+    for (PrefixMask left = entry.prefixes; left != 0; left &= (left - 1) & ~touched)
+      touched |= members[lowest_bit(left)];
+    if (touched == entry.prefixes) [[likely]]
+      continue;
+    if (table_.budget.has_refused(entry.source)) {  // its session is about to end
+      entry.prefixes = 0;
+      continue;
+    }
+    growth_ = 0;
+    table_.rows.change({page, entry.prefixes}, any_row, [](RowId /*row*/) {});
+    table_.budget.take(entry.source, growth_);
+    look_up(touched | entry.prefixes);
+  }
+  effort::spend(3 * entries.size());
+}
+
+// The offers are in the order of their sources. Those that replace none enter in one merge.
+void Installer::put_all(RowId row, std::span<OfferId> offers) {
+  Row& routes = table_.rows[row];
+  const OfferStore& store = table_.offers;
+  const std::span<const OfferId> old = routes.offers();
+  merged_.resize(old.size() + offers.size());
+  replacing_.clear();
+  auto out = merged_.begin();
+  auto next = old.begin();
+  std::size_t added = 0;
+  for (Slot last = local_slot; const OfferId offer : offers) {
+    const Slot source = store.source_of(offer);
+    while (next != old.end() && store.source_of(*next) < source) *out++ = *next++;
+    if (std::exchange(last, source) == source ||
+        (next != old.end() && store.source_of(*next) == source)) {
+      replacing_.push_back(offer);
+    } else {
+      offers[added++] = *out++ = offer;
+    }
+  }
+  routes.set_offers({merged_.begin(), std::copy(next, old.end(), out)});
+  effort::spend(10 + old.size() / 4 + 2 * added);
+
+  const unsigned size = table_.rows.size_of(row);
+  for (const OfferId offer : offers.first(added)) {
+    const Slot source = store.source_of(offer);
+    sources_near_[row / 64] |= mask_of(source);
+    table_.budget.take(source, sizeof(OfferId));
+    count(table_.sources[source], offer, size);
+    note_change(row, OfferId::none, offer);
+  }
+  for (const OfferId offer : replacing_) put(store.source_of(offer), row, offer);
+}
+
+}  // namespace kestrel
