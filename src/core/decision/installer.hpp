@@ -108,7 +108,7 @@ class Installer : private RowFollower {
   void put_twins(Slot source, std::size_t first, std::size_t count);
   void put(Slot source, RowId row, OfferId offer);
   void split_for(PageId page, std::span<Intake::Entry> entries);
-  void put_all(RowId row, std::span<OfferId> offers);
+  void put_all(RowId row, std::span<const Intake::Entry> entries, std::span<std::uint16_t> numbers);
   void count(Source& from, OfferId offer, std::ptrdiff_t prefixes) {
     if (offer == OfferId::none) return;
     offered_prefixes_ += prefixes;
@@ -140,7 +140,9 @@ class Installer : private RowFollower {
   Intake intake_;
   std::size_t offered_prefixes_ = 0;  // by all sources together
   std::vector<OfferId> merged_;
-  std::vector<OfferId> replacing_;
+  std::vector<Slot> owners_;
+  std::vector<std::uint16_t> lists_;
+  std::vector<Intake::Entry> replacing_;
 
   RowSet undecided_;
   RowSet brought_;

@@ -60,19 +60,25 @@ void Installer::store_intake_in(PageId page) {
 
   // A row is known by its first prefix. Each gets a list of its entries, in their order.
   PrefixMask firsts = 0;
-  rows.for_each_row({page, rows.page(page).listed()},
-                    [&](PrefixGroup ids, RowId /*row*/) { firsts |= bit(lowest_bit(ids.prefixes)); });
-  const auto lists = std::make_unique_for_overwrite<OfferId[]>(page_size * entries.size());
+  rows.for_each_row({page, rows.page(page).listed()}, [&](PrefixGroup ids, RowId /*row*/) {
+    firsts |= bit(lowest_bit(ids.prefixes));
+  });
+  lists_.resize(std::max(lists_.size(), page_size * entries.size()));
   std::array<std::size_t, page_size> counts{};
-  for (const Intake::Entry& entry : entries) {
+  for (std::uint16_t number = 0; const Intake::Entry& entry : entries) {
     for (const unsigned first : SetBits{entry.prefixes & firsts})
-      lists[first * entries.size() + counts[first]++] = entry.offer;
+      lists_[first * entries.size() + counts[first]++] = number;
+    ++number;
+    // As if all were new. Whoever finds otherwise takes that back.
+    count(table_.sources[entry.source], entry.offer, count_bits(entry.prefixes));
+    table_.budget.take(entry.source, count_bits(entry.prefixes & firsts) * sizeof(OfferId));
   }
   // These changes are old, so they are not lone, and keep no other from being so.
   const std::size_t rows_in_event = in_event_.size();
   for (const unsigned first : SetBits{firsts}) {
     if (counts[first] == 0) continue;
-    put_all(rows.row_of(prefix_id(page, first)), {&lists[first * entries.size()], counts[first]});
+    put_all(rows.row_of(prefix_id(page, first)), entries,
+            std::span{lists_}.subspan(first * entries.size(), counts[first]));
   }
   in_event_.resize(rows_in_event);
 }
@@ -104,38 +110,48 @@ void Installer::split_for(PageId page, std::span<Intake::Entry> entries) {
   effort::spend(3 * entries.size());
 }
 
-// The offers are in the order of their sources. Those that replace none enter in one merge.
-void Installer::put_all(RowId row, std::span<OfferId> offers) {
+// The numbered entries are in the order of their sources. Those that replace none enter in one merge.
+void Installer::put_all(RowId row, std::span<const Intake::Entry> entries,
+                        std::span<std::uint16_t> numbers) {
   Row& routes = table_.rows[row];
-  const OfferStore& store = table_.offers;
   const std::span<const OfferId> old = routes.offers();
-  merged_.resize(old.size() + offers.size());
+  if (merged_.size() <= old.size() + numbers.size()) {
+    merged_.resize(2 * (old.size() + numbers.size()));
+    owners_.resize(merged_.size());
+  }
+  // In a pass of their own, so that the loads overlap.
+  std::ranges::transform(old, owners_.begin(),
+                         [this](OfferId id) { return table_.offers.source_of(id); });
+  owners_[old.size()] = most_slots;
   replacing_.clear();
-  auto out = merged_.begin();
-  auto next = old.begin();
+  std::size_t kept = 0;
   std::size_t added = 0;
-  for (Slot last = local_slot; const OfferId offer : offers) {
-    const Slot source = store.source_of(offer);
-    while (next != old.end() && store.source_of(*next) < source) *out++ = *next++;
-    if (std::exchange(last, source) == source ||
-        (next != old.end() && store.source_of(*next) == source)) {
-      replacing_.push_back(offer);
-    } else {
-      offers[added++] = *out++ = offer;
+  SlotMask sources = 0;
+  for (Slot last = local_slot; const std::uint16_t number : numbers) {
+    const Intake::Entry& entry = entries[number];
+    for (; owners_[kept] < entry.source; ++kept) merged_[kept + added] = old[kept];
+    if (std::exchange(last, entry.source) == entry.source || owners_[kept] == entry.source) {
+      replacing_.push_back(entry);
+      continue;
     }
+    merged_[kept + added] = entry.offer;
+    numbers[added++] = number;
+    sources |= mask_of(entry.source);
   }
-  routes.set_offers({merged_.begin(), std::copy(next, old.end(), out)});
-  effort::spend(10 + old.size() / 4 + 2 * added);
+  std::ranges::copy(old.subspan(kept), &merged_[kept + added]);
+  // The tables that are arriving will bring more, and each move is dear.
+  const std::size_t size = old.size() + added;
+  const std::size_t to_come = intake_.senders() - std::min(size, intake_.senders());
+  routes.set_offers({merged_.data(), size}, std::min(to_come, size / 2));
+  sources_near_[row / 64] |= sources;
+  effort::spend(10 + size / 4 + 2 * added);
 
-  const unsigned size = table_.rows.size_of(row);
-  for (const OfferId offer : offers.first(added)) {
-    const Slot source = store.source_of(offer);
-    sources_near_[row / 64] |= mask_of(source);
-    table_.budget.take(source, sizeof(OfferId));
-    count(table_.sources[source], offer, size);
-    note_change(row, OfferId::none, offer);
+  for (const std::uint16_t number : numbers.first(added))
+    note_change(row, OfferId::none, entries[number].offer);
+  for (const Intake::Entry& entry : replacing_) {
+    count(table_.sources[entry.source], entry.offer, -std::ptrdiff_t{table_.rows.size_of(row)});
+    put(entry.source, row, entry.offer);
   }
-  for (const OfferId offer : replacing_) put(store.source_of(offer), row, offer);
 }
 
 }  // namespace kestrel

@@ -20,7 +20,7 @@ bool Intake::add(Slot source, PrefixGroup ids, OfferId offer) {
   if (ids.page >= pages_.size()) pages_.resize(ids.page + 1);
   if (source >= prefixes_.size()) prefixes_.resize(source + 1);
   std::vector<Entry>& entries = pages_[ids.page];
-  busy_pages_ += entries.empty() ? 1 : 0;
+  senders_ += prefixes_[source] == 0 ? 1 : 0;
   // Doubling would leave a third of their room unused.
   if (entries.size() == entries.capacity()) entries.reserve(entries.size() * 5 / 4 + 32);
   entries.emplace_back(ids.prefixes, offer, source);
@@ -31,11 +31,11 @@ bool Intake::add(Slot source, PrefixGroup ids, OfferId offer) {
 
 std::vector<Intake::Entry> Intake::take(PageId page) {
   if (!has_any_in(page)) return {};
-  --busy_pages_;
   const std::vector<Entry> entries = std::move(pages_[page]);
   std::vector<std::uint32_t> keys(entries.size());
   for (std::size_t at = 0; const Entry& entry : entries) {
     prefixes_[entry.source] -= count_bits(entry.prefixes);
+    senders_ -= prefixes_[entry.source] == 0 ? 1 : 0;
     keys[at] = std::uint32_t{entry.source} << 16 | at;
     ++at;
   }
@@ -49,11 +49,10 @@ std::vector<Intake::Entry> Intake::take(PageId page) {
 void Intake::drop(Slot source) {
   if (!has_any_of(source)) return;
   prefixes_[source] = 0;
+  --senders_;
   for (std::vector<Entry>& entries : pages_) {
     const auto is_its = [=](const Entry& entry) { return entry.source == source; };
-    if (std::erase_if(entries, is_its) == 0 || !entries.empty()) continue;
-    entries.shrink_to_fit();
-    --busy_pages_;
+    if (std::erase_if(entries, is_its) != 0 && entries.empty()) entries.shrink_to_fit();
   }
 }
 

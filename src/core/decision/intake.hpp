@@ -25,12 +25,14 @@ class Intake {
     Slot source = local_slot;
   };
 
-  [[nodiscard]] bool empty() const { return busy_pages_ == 0; }
+  [[nodiscard]] bool empty() const { return senders_ == 0; }
   [[nodiscard]] bool has_any_of(Slot source) const { return prefixes_of(source) != 0; }
   // One that is announced twice counts twice.
   [[nodiscard]] std::size_t prefixes_of(Slot source) const {
     return source < prefixes_.size() ? prefixes_[source] : 0;
   }
+  // How many sources have any.
+  [[nodiscard]] std::size_t senders() const { return senders_; }
   [[nodiscard]] bool has_any_in(PageId page) const {
     return page < pages_.size() && !pages_[page].empty();
   }
@@ -51,7 +53,7 @@ class Intake {
  private:
   std::vector<std::vector<Entry>> pages_;
   std::vector<std::size_t> prefixes_;  // by slot
-  std::size_t busy_pages_ = 0;
+  std::size_t senders_ = 0;
   std::size_t added_ = 0;
   PageId next_ = 0;
   Instant last_turn_ = never;

@@ -23,8 +23,14 @@ constexpr std::size_t size_of_record(Offer::Words words) {
 struct OfferStore::Keys {
   const OfferStore& store;
 
-  void prefetch_place(OfferNumber number) const { prefetch_line(&store.entries_[number]); }
-  void prefetch_key(OfferNumber number) const { prefetch_line(store.record(number)); }
+  void prefetch_place(OfferNumber number) const {
+    prefetch_line(&store.entries_[number]);
+    prefetch_line(&store.blocks_[number / block_size]);
+  }
+  void prefetch_key(OfferNumber number) const {
+    prefetch_line(store.record(number));
+    prefetch_line(store.record(number) + store.entries_[number].size);
+  }
   [[nodiscard]] std::uint32_t hash_of(OfferNumber number) const {
     return store.hash(store.words_of(number));
   }
