@@ -27,8 +27,9 @@ class Installer : private RowFollower {
     is_news_of_a_wave_ = false;
   }
   // The same for part of a table, which may wait in the intake. The source must have no stale
-  // offers, and no limit on its origins.
+  // offers and no limit on its origins, and takes_bulk() must hold.
   void store_bulk(Slot source, std::span<const Edit> edits);
+  [[nodiscard]] bool takes_bulk(Slot source) const;
   void store_intake_in(PageId page);
   void store_whole_intake();
   [[nodiscard]] bool has_room_for_an_intake() const;

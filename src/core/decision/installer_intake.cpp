@@ -19,13 +19,17 @@ bool Installer::has_room_for_an_intake() const {
   return table_.budget.spare() >= least_spare_bytes;
 }
 
+bool Installer::takes_bulk(Slot source) const {
+  const std::size_t prefixes = table_.prefixes.size();
+  return prefixes >= least_prefixes && offered_prefixes_ >= least_offers_of_a_prefix * prefixes &&
+         has_room_for_an_intake() && !table_.sources[source].takes_catalogs &&
+         !(sends_wave_ && sends_wave_(source));
+}
+
 // A prefix's first route does not wait, and neither does one that a catalog lists. A batch with a
 // withdrawal goes as a whole, so that its order stays.
 void Installer::store_bulk(Slot source, std::span<const Edit> edits) {
-  const std::size_t prefixes = table_.prefixes.size();
-  if (prefixes < least_prefixes || offered_prefixes_ < least_offers_of_a_prefix * prefixes ||
-      !has_room_for_an_intake() || (sends_wave_ && sends_wave_(source)) ||
-      std::ranges::count(edits, OfferId::none, &Edit::offer) != 0) {
+  if (std::ranges::count(edits, OfferId::none, &Edit::offer) != 0) {
     store_news(source, edits);
     return;
   }

@@ -108,7 +108,7 @@ std::optional<std::string> obstacle(const Router& router) {
     return "a lost session's routes are being withdrawn";
   if (router.is_recovering()) return "a graceful restart is under way";
   if (router.rib().is_busy()) return "the table is being revised";
-  if (!router.rib().intake().empty()) return "many full tables are arriving";
+  if (router.rib().has_waiting_input()) return "many full tables are arriving";
   if (router.conditional_routes().is_about_to_change()) return "a conditional route is changing";
   if (router.output().has_resends()) return "a neighbor is about to be sent the table";
   return std::nullopt;

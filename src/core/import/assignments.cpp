@@ -24,11 +24,17 @@ Assignments::Ticket Assignments::ticket_for(Offer::Words words) {
 bool Assignments::install(Slot source, bool may_wait) {
   OfferStore& offers = table_.offers;
   // In one burst: a prefetch on its own waits for its page to be looked up.
-  for (const Wanted& wanted : std::span{wanted_}.subspan(1)) offers.prefetch_index(wanted.hash);
+  for (const Wanted& wanted : std::span{wanted_}.subspan(installed_parts_ == 0 ? 1 : wanted_.size()))
+    offers.prefetch_index(wanted.hash);
+  std::span<const Pending> part = pending_;
+  const bool is_last = installed_parts_ == part_ends_.size();
+  if (!is_last) part = part.first(part_ends_[installed_parts_]);
+  if (installed_parts_ != 0) part = part.subspan(part_ends_[installed_parts_ - 1]);
+  ++installed_parts_;
   const bool may_have_catalogs =
       table_.catalogs.size() != 0 && !table_.sources[source].takes_catalogs;
   bool has_room = true;
-  for (auto [prefixes, page, ticket] : pending_) {
+  for (auto [prefixes, page, ticket] : part) {
     OfferId offer = OfferId::none;
     if (ticket != Ticket::withdrawal && has_room) {
       if (may_have_catalogs)
@@ -44,10 +50,17 @@ bool Assignments::install(Slot source, bool may_wait) {
   }
   may_wait ? installer_.store_bulk(source, edits_) : installer_.store_news(source, edits_);
   edits_.clear();
+  if (is_last) clear();
+  return has_room;
+}
+
+void Assignments::clear() {
   pending_.clear();
+  part_ends_.clear();
+  part_start_ = 0;
+  installed_parts_ = 0;
   words_.clear();
   wanted_.resize(1);
-  return has_room;
 }
 
 const Catalog* Assignments::cut_for(Slot source, PageId page) const {

@@ -26,7 +26,8 @@ class Assignments {
   void add(PrefixGroup group, Ticket ticket) {
     // A group that arrives shuffled goes back and forth between its few pages.
     constexpr std::ptrdiff_t look_back = 3;
-    const auto end = pending_.rbegin() + std::min(look_back, std::ssize(pending_));
+    const std::ptrdiff_t in_part = std::ssize(pending_) - part_start_;
+    const auto end = pending_.rbegin() + std::min(look_back, in_part);
     for (auto earlier = pending_.rbegin(); earlier != end && earlier->ticket == ticket; ++earlier) {
       if (earlier->page != group.page) continue;
       earlier->prefixes |= group.prefixes;
@@ -35,6 +36,9 @@ class Assignments {
     pending_.push_back({group.prefixes, group.page, ticket});
   }
 
+  // What is added from now on needs a further install().
+  void end_part() { part_ends_.push_back(part_start_ = std::ssize(pending_)); }
+  void clear();
   // False if there was no room for some offer. With `may_wait`, they may go to the intake.
   bool install(Slot source, bool may_wait = false);
 
@@ -59,6 +63,9 @@ class Assignments {
   std::vector<std::uint32_t> words_;
   std::vector<Wanted> wanted_{1};  // by ticket
   std::vector<Pending> pending_;
+  std::vector<std::ptrdiff_t> part_ends_;  // in those, but for the last part's
+  std::ptrdiff_t part_start_ = 0;          // of the last
+  std::size_t installed_parts_ = 0;
   std::vector<Edit> edits_;
   std::vector<std::uint32_t> whole_;
   std::vector<std::uint32_t> listed_;

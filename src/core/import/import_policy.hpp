@@ -53,6 +53,8 @@ struct ImportProfile {
   [[nodiscard]] bool depends_on_prefix() const {
     return (filter && filter->depends_on_prefix()) || is_guarded();
   }
+  // Judging a route changes nothing, and asks nobody.
+  [[nodiscard]] bool suits_any_thread() const { return !resolves_next_hop && !note_unclaimed; }
   [[nodiscard]] bool reads_labels() const {
     return server || (filter && filter->touches_communities());
   }

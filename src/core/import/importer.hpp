@@ -9,7 +9,9 @@ namespace kestrel {
 // The first stage: from a neighbor's UPDATEs to its offers in the table.
 class Importer {
  public:
-  Importer(Table& table, Installer& installer) : batch_{table, installer} {}
+  Importer(Table& table, Installer& installer,
+           OfferBatch::Access access = OfferBatch::Access::writes)
+      : batch_{table, installer, access} {}
 
   // Routes reach the table by the next commit() at the latest, which must come before any others
   // are added. Prefixes of other families than `families` are ignored.
@@ -20,6 +22,7 @@ class Importer {
   [[nodiscard]] bool wants_commit() const { return batch_.is_full(); }
   // False if the table had no room for something. With `may_wait`, routes may go to the intake.
   bool commit(Slot source, bool may_wait = false);
+  OfferBatch& batch() { return batch_; }
 
  private:
   struct ClassifiedPrefix {

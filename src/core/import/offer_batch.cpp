@@ -21,7 +21,8 @@ OfferBatch::Likeness OfferBatch::announce(Nlri nlri, Offer::Words offer) {
 
 // Once a block has sets, its offer is only that of the first.
 OfferBatch::Likeness OfferBatch::compare_with_last(Family family, Offer::Words offer) const {
-  if (blocks_.empty() || lists_.back().family != family) return Likeness::none;
+  if (blocks_.empty() || lists_.back().family != family || access_ == Access::only_reads)
+    return Likeness::none;
   const Offer::Words last = assignments_.words_of(blocks_.back().ticket);
   if (offer.empty() || last.empty()) {
     return offer.size() == last.size() ? Likeness::same : Likeness::none;
@@ -55,15 +56,15 @@ void OfferBatch::add_first_set(std::size_t number) {
 
 bool OfferBatch::apply(Slot source, bool may_wait) {
   if (blocks_.empty()) return true;
-  std::fill_n(nlri_.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
   for (std::size_t number = 0; source == local_slot && number < blocks_.size(); ++number) {
     add_first_set(number);
   }
   constexpr std::size_t bytes_for_a_prefix = 16;
   const std::size_t known = table_.prefixes.size();
   const bool had_room =
-      finder_.find(source, nlri_.bytes(), lists_) &&
+      find_prefixes(source) &&
       table_.budget.take(source, (table_.prefixes.size() - known) * bytes_for_a_prefix);
+  table_.add_pages();
   const std::span<const Run> runs = finder_.runs();
   for (const Run& run : sets_.empty() ? std::span<const Run>{} : runs) {
     if (run.page != PrefixFinder::no_page) table_.prefixes.labels(run.page).prefetch();
@@ -77,12 +78,31 @@ bool OfferBatch::apply(Slot source, bool may_wait) {
     Progress progress{block, &sets_[block.first_set], sets_[block.first_set].prefix_count};
     for (; next < lists_[number].runs_end; ++next) enter_sets(progress, runs[next]);
   }
+  clear();
+  return assignments_.install(source, may_wait) && had_room;
+}
+
+bool OfferBatch::find_prefixes(Slot source) {
+  std::fill_n(nlri_.prepare(PrefixIndex::overread), PrefixIndex::overread, 0);
+  return finder_.find(source, nlri_.bytes(), lists_);
+}
+
+bool OfferBatch::enter_if_known(std::size_t first, std::size_t end) {
+  const auto lists = std::span{lists_}.first(end).subspan(first);
+  if (std::ranges::any_of(lists, &PrefixFinder::List::has_unknown)) return false;
+  std::size_t next = first == 0 ? 0 : lists_[first - 1].runs_end;
+  for (std::size_t number = first; number < end; ++number) {
+    for (; next < lists_[number].runs_end; ++next) enter(blocks_[number], finder_.runs()[next]);
+  }
+  return true;
+}
+
+void OfferBatch::clear() {
   nlri_.clear();
   leads_.clear();
   blocks_.clear();
   sets_.clear();
   lists_.clear();
-  return assignments_.install(source, may_wait) && had_room;
 }
 
 inline void OfferBatch::enter(const Block& block, const Run& run) {

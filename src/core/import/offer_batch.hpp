@@ -17,8 +17,15 @@ namespace kestrel {
 // communities. A feed in which that does not happen has nothing to gain by them.
 class OfferBatch {
  public:
-  OfferBatch(Table& table, Installer& installer)
-      : table_{table}, installer_{installer}, assignments_{table, installer}, finder_{table} {}
+  // One that only reads adds no prefix or label, and gives each announcement a block of its own.
+  enum class Access : std::uint8_t { writes, only_reads };
+
+  OfferBatch(Table& table, Installer& installer, Access access = Access::writes)
+      : table_{table},
+        installer_{installer},
+        access_{access},
+        assignments_{table, installer},
+        finder_{table, access == Access::writes} {}
 
   // How an offer compares with the one announced before it.
   enum class Likeness : std::uint8_t { none, but_for_lead, same };
@@ -33,6 +40,14 @@ class OfferBatch {
   [[nodiscard]] bool is_full() const { return blocks_.size() >= 48 || nlri_.size() >= 8000; }
   // False if the table had no room for something. With `may_wait`, it may go to the intake.
   bool apply(Slot source, bool may_wait = false);
+
+  // The steps of that, for one that only reads.
+  [[nodiscard]] std::size_t block_count() const { return blocks_.size(); }
+  bool find_prefixes(Slot source);
+  // Passes these blocks on to the assignments, unless one of them has a prefix without an id.
+  bool enter_if_known(std::size_t first, std::size_t end);
+  void clear();
+  Assignments& assignments() { return assignments_; }
 
  private:
   using Ticket = Assignments::Ticket;
@@ -77,6 +92,7 @@ class OfferBatch {
 
   Table& table_;
   Installer& installer_;
+  Access access_;
   Assignments assignments_;
   Buffer nlri_;
   PrefixFinder finder_;

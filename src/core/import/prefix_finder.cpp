@@ -26,7 +26,6 @@ bool PrefixFinder::find(Slot source, Bytes input, std::span<List> lists) {
   }
   if (lists.size() > 1) joins_lists_ = do_most_follow_on(lists);
   expects_runs_ = evidence_of_runs_ >= 0;
-  table_.add_pages();
   return had_room_;
 }
 
@@ -53,6 +52,7 @@ void PrefixFinder::find_joined(Bytes input, std::span<List> lists) {
       if (run->page != no_page || list.keeps_order) {
         runs_.push_back({run->page, part, run->new_prefixes & part});
       }
+      list.has_unknown |= run->page == no_page;
       left -= count;
       run->prefixes &= ~part;
       if (run->prefixes == 0) ++run;
@@ -123,11 +123,12 @@ inline void PrefixFinder::hash_each(Nlri nlri) {
   hash_count_ = out - hashes_.data();
 }
 
-[[gnu::flatten]] void PrefixFinder::find_each(const List& list, Nlri nlri) {
+[[gnu::flatten]] void PrefixFinder::find_each(List& list, Nlri nlri) {
   for (PrefixId last = PrefixIndex::absent; !nlri.bytes.empty();) {
-    if (since_new_ == 0 && list.inserts && insert_new(list, nlri)) continue;
+    if (since_new_ == 0 && list.inserts && may_insert_ && insert_new(list, nlri)) continue;
     const PrefixId id = find_one(list, nlri.bytes.data());
     nlri.bytes = nlri.bytes.subspan(encoded_size(nlri.bytes[0]));
+    list.has_unknown |= id == PrefixIndex::absent;
     if (id != PrefixIndex::absent || list.keeps_order) {
       add_run(list, {page_of(id), bit(place_of(id))}, since_new_ == 0);
     }
@@ -156,7 +157,7 @@ inline PrefixId PrefixFinder::find_one(const List& list, const std::uint8_t* enc
   }
   const PrefixIndex::Search search = index_.search(list.family, encoded, hashes_[number]);
   since_new_ = search.id == PrefixIndex::absent ? 0 : std::min(since_new_, most_strays) + 1;
-  if (since_new_ != 0 || !list.inserts) return search.id;
+  if (since_new_ != 0 || !list.inserts || !may_insert_) return search.id;
   const PrefixId id = index_.insert(search);
   had_room_ &= id != PrefixIndex::absent;
   return id;

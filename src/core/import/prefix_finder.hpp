@@ -18,7 +18,8 @@ class PrefixFinder {
     std::uint32_t start = 0;
     std::uint32_t end = 0;
     std::uint32_t stretches_end = 0;
-    std::uint32_t runs_end = 0;  // set by find()
+    std::uint32_t runs_end = 0;  // find() sets these two
+    bool has_unknown = false;    // prefixes that got no id
   };
   // Prefixes of one page that came one after another.
   struct Run {
@@ -29,7 +30,9 @@ class PrefixFinder {
   // That of a run of one prefix without an id. Only a list that keeps order has these.
   static constexpr PageId no_page = page_of(PrefixIndex::absent);
 
-  explicit PrefixFinder(Table& table) : table_{table}, index_{table.prefixes}, run_finder_{table} {}
+  // Unless it may insert, it only reads the table. Otherwise call Table::add_pages() after find().
+  PrefixFinder(Table& table, bool may_insert)
+      : table_{table}, index_{table.prefixes}, may_insert_{may_insert}, run_finder_{table} {}
 
   // PrefixIndex::overread bytes must follow the input. False if some prefix found no room.
   bool find(Slot source, Bytes input, std::span<List> lists);
@@ -40,7 +43,7 @@ class PrefixFinder {
   void find_joined(Bytes input, std::span<List> lists);
   [[nodiscard]] bool do_most_follow_on(std::span<const List> lists) const;
   void hash_each(Nlri nlri);
-  void find_each(const List& list, Nlri nlri);
+  void find_each(List& list, Nlri nlri);
   bool insert_new(const List& list, Nlri& nlri);
   PrefixId find_one(const List& list, const std::uint8_t* encoded);
   void load_ahead(std::size_t number);
@@ -48,6 +51,7 @@ class PrefixFinder {
 
   Table& table_;
   PrefixIndex& index_;
+  bool may_insert_;
   RunFinder run_finder_;
   std::vector<Run> runs_;
   std::vector<List> joined_lists_;

@@ -40,7 +40,7 @@ bool FirstTables::is_table_incomplete() {
                              std::ranges::any_of(router_.neighbors(), is_validated);
   return std::exchange(lacked_records_, lacks_records) || lacks_records ||
          router_.rib().is_revising() || router_.originator().is_busy() ||
-         !router_.rib().intake().empty();
+         router_.rib().has_waiting_input();
 }
 
 bool FirstTables::are_awaited() {

@@ -213,7 +213,7 @@ void Neighbor::set_draining(bool draining, Linger linger) {
 Bytes Neighbor::receive(ConnectionId id, Bytes bytes, Instant now) {
   reading_.effort = 0;
   const bool had_sent_its_table = is_established() && has_sent_its_table();
-  bytes_in_read_ = bytes.size();
+  begin_read(bytes.size());
   const Bytes unread = session_.received(id, bytes, now);
   if (is_established()) {
     note_heard(now);
@@ -499,6 +499,9 @@ void Neighbor::session_lost(Instant now) {
   } else {
     ++sessions_not_logged_;
   }
+  // Its routes may outlast the session. A fault in them can end nothing more.
+  if (session_.established()->agreement.theirs.restarts_gracefully())
+    std::ignore = import_waiting_updates(now);
   parts_.rib.end_session(slot_, now);
   begin_help(was_cut, now);
   if (!help_) drop_offers();
@@ -512,6 +515,12 @@ void Neighbor::attempt_failed(Instant now) {
 std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant now) {
   ++history_.updates_received;
   for (NeighborObserver* observer : parts_.observers) observer->update_received(*this, body);
+  if (leave_to_a_job(body)) return {};
+  if (auto imported = import_waiting_updates(now); !imported) return imported;
+  return import_update(body, now);
+}
+
+std::expected<void, Notification> Neighbor::import_update(Bytes body, Instant now) {
   Rib& rib = parts_.rib;
   const auto update = decode(body, now);
   if (!update) return std::unexpected(update.error());
@@ -527,9 +536,11 @@ std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant 
 }
 
 void Neighbor::take_more_updates(Bytes& input) {
+  if (makes_jobs_) return;
   const Bytes all = input;
   history_.updates_received += parts_.rib.importer().add_alike(input);
   if (input.size() == all.size()) return;
+  bytes_in_series_ += all.size() - input.size();
   for (NeighborObserver* observer : parts_.observers)
     observer->updates_received(*this, all.first(all.size() - input.size()));
 }

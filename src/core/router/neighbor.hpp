@@ -227,6 +227,9 @@ class Neighbor : private SessionListener {
   }
   // It has sent an End-of-RIB for each family of the session.
   [[nodiscard]] bool has_sent_its_table() const;
+  // For a job with its UPDATEs. The host's jobs must be finished between the two.
+  void start_import(ImportJob& job);
+  void finish_import(ImportJob& job, Instant now);
   // It has not, but RFC 4724 §4 binds it to.
   [[nodiscard]] bool owes_end_of_rib() const;
   [[nodiscard]] bool is_suspect() const { return link_state() != SourceState::usable; }
@@ -304,6 +307,13 @@ class Neighbor : private SessionListener {
   std::unexpected<Notification> pass_limit(const std::string& excess);
   std::expected<Update*, Notification> decode(Bytes body, Instant now);
   std::expected<void, Notification> commit_input();
+  std::expected<void, Notification> import_update(Bytes body, Instant now);
+  void begin_read(std::size_t bytes);
+  [[nodiscard]] bool may_wait() const;
+  bool leave_to_a_job(Bytes body);
+  std::expected<void, Notification> import_waiting_updates(Instant now);
+  std::expected<void, Notification> import_left(const ImportJob& job, ImportJob::Left left,
+                                                Instant now);
   bool commit_routes();
   [[nodiscard]] bool may_pass_a_limit(std::size_t more_prefixes) const;
   [[nodiscard]] bool is_bfd_up() const { return std::string_view{bfd_state_} == "up"; }
@@ -361,7 +371,9 @@ class Neighbor : private SessionListener {
   std::optional<Offence> offence_;
   Quarantine quarantine_;
   PerFamily<bool> still_sending_;
+  bool makes_jobs_ = false;  // these three are of the latest read
   std::size_t bytes_in_read_ = 0;
+  std::size_t bytes_in_series_ = 0;
   const char* bfd_state_ = "down";
   BfdTimes bfd_times_;
   // Each accusation is a chance to take a stall for a cut, and losses may never end. A flapping

@@ -3,7 +3,7 @@
 #include "core/add_path/path_senders.hpp"
 #include "core/fib/kernel_table.hpp"
 #include "core/import/customer_cutter.hpp"
-#include "core/import/importer.hpp"
+#include "core/import/import_jobs.hpp"
 #include "core/import/originator.hpp"
 #include "core/import/reassessment.hpp"
 #include "core/router/housekeeper.hpp"
@@ -77,6 +77,13 @@ class Rib {
   // The table has work left, whatever output has.
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool is_settled() const;
+  // Some UPDATEs have been read, and have yet to reach the rows.
+  [[nodiscard]] bool has_waiting_input() const { return !intake().empty() || !import_jobs_.empty(); }
+  [[nodiscard]] bool has_waiting_input_of(Slot slot) const {
+    return intake().has_any_of(slot) || import_jobs_.bytes_of(slot) != 0;
+  }
+  // The turn's share of the intake. It decides nothing, so import jobs may run meanwhile.
+  void store_intake(Instant now, std::size_t rows_in_a_slice);
   [[nodiscard]] Work work() const { return work_; }
 
   PrefixId reserve_id(const Prefix& prefix);
@@ -104,6 +111,8 @@ class Rib {
   Budget& budget() { return table_.budget; }
   [[nodiscard]] const Installer& installer() const { return installer_; }
   [[nodiscard]] const Intake& intake() const { return installer_.intake(); }
+  ImportJobs& import_jobs() { return import_jobs_; }
+  [[nodiscard]] const ImportJobs& import_jobs() const { return import_jobs_; }
   StaleRoutes& stale_routes() { return stale_; }
   [[nodiscard]] const StaleRoutes& stale_routes() const { return stale_; }
   Installer& installer() { return installer_; }
@@ -122,7 +131,6 @@ class Rib {
 
  private:
   void change_state(Slot slot, SourceState state);
-  void store_intake(Instant now, std::size_t rows_in_a_slice);
   void reassess_after_intake();
   void originate(std::size_t rows_in_a_slice);
   void follow_costs();
@@ -133,6 +141,7 @@ class Rib {
   Installer installer_{table_};
   StaleRoutes stale_{table_, installer_};
   Importer importer_{table_, installer_};
+  ImportJobs import_jobs_{table_, installer_};
   CatalogImporter catalog_importer_{table_, installer_};
   Reassessment reassessment_{table_, installer_};
   Originator originator_{table_, installer_};
@@ -151,6 +160,7 @@ class Rib {
   std::size_t steps_to_new_policy_ = 0;
   effort::Steps steps_of_stride_ = 0;
   Instant last_turn_;
+  bool has_stored_intake_ = false;  // in this turn
   bool is_starting_ = true;
   Work work_ = Work::offers;
 };

@@ -27,6 +27,7 @@ constexpr std::size_t most_turns_without_new_routes = 7;
 
 Instant Scheduler::finish_turn(Instant now, Instant timers_due) {
   const std::size_t bytes_read = std::exchange(bytes_read_, 0);
+  import_tables(now);
   if (is_for_a_lone_change(now, bytes_read)) {
     long_job_at_ = Instant::min();
     parts_.rib.run(now, 0);
@@ -37,6 +38,18 @@ Instant Scheduler::finish_turn(Instant now, Instant timers_due) {
   const Instant due = take_turn(now, timers_due, bytes_read);
   long_job_at_ = due <= now && meter.steps() >= least_steps_of_output ? now : Instant::min();
   return due;
+}
+
+// While other threads prepare this turn's UPDATEs, this one stores those of earlier turns.
+void Scheduler::import_tables(Instant now) {
+  ImportJobs::List jobs = parts_.rib.import_jobs().take_all();
+  if (!jobs.empty()) {
+    for (const auto& job : jobs) roster_.at(job->source())->start_import(*job);
+    parts_.rib.store_intake(now, smallest_slice);
+    parts_.host.finish_jobs();
+    for (const auto& job : jobs) roster_.at(job->source())->finish_import(*job, now);
+  }
+  if (!jobs.empty() || parts_.rib.intake().empty()) parts_.rib.import_jobs().reuse(std::move(jobs));
 }
 
 // It has waited for one slice of a long job already, so the next is left to another turn. A router

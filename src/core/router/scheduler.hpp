@@ -16,6 +16,7 @@ class Scheduler {
   Instant finish_turn(Instant now, Instant timers_due);
 
  private:
+  void import_tables(Instant now);
   [[nodiscard]] bool is_for_a_lone_change(Instant now, std::size_t bytes_read) const;
   Instant take_turn(Instant now, Instant timers_due, std::size_t bytes_read);
   bool send_rounds(Instant now, std::size_t bytes_read);

@@ -61,7 +61,8 @@ struct ConnectionHealth {
   unsigned timeouts = 0;  // of TCP's, since the last acknowledgement
 };
 
-// It touches a few connections, which nothing else does meanwhile, and calls only Host::write().
+// It changes only what nothing else touches meanwhile: a few connections, or some UPDATEs that it
+// prepares for import. Of the host it calls only write().
 using WriteJob = std::function<void(Buffer& scratch)>;
 
 // All that the core asks of the world. The daemon implements it with sockets, and the simulator
