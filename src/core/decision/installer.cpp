@@ -75,7 +75,7 @@ void Installer::put(Slot source, RowId row, OfferId offer) {
 }
 
 // Not if both offers are behind the installed route, and that is there on its merits.
-inline bool Installer::may_alter_decision(const Row& row, OfferId before, OfferId after) const {
+bool Installer::may_alter_decision(const Row& row, OfferId before, OfferId after) const {
   const Rank holder = table_.offers.rank(row.installed);
   const auto is_comparable = [&](OfferId id) {
     return !holder.is_tailed() || id == OfferId::none ||

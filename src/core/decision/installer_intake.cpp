@@ -11,6 +11,8 @@ constexpr std::size_t least_prefixes = 16 << 10;
 // A sender is refused for what its offers take in the rows, which must not come as a surprise.
 constexpr std::size_t least_spare_bytes = 64 << 20;
 
+constexpr std::size_t edits_ahead = 12;
+
 constexpr auto any_row = [](RowId /*row*/) { return true; };
 
 }  // namespace
@@ -23,6 +25,7 @@ bool Installer::takes_bulk(Slot source) const {
   const std::size_t prefixes = table_.prefixes.size();
   return prefixes >= least_prefixes && offered_prefixes_ >= least_offers_of_a_prefix * prefixes &&
          has_room_for_an_intake() && !table_.sources[source].takes_catalogs &&
+         table_.sources[source].relationship != Relationship::route_server_client &&
          !(sends_wave_ && sends_wave_(source));
 }
 
@@ -35,9 +38,17 @@ void Installer::store_bulk(Slot source, std::span<const Edit> edits) {
   }
   std::vector<Edit> at_once;
   std::vector<PageId> full_pages;
-  for (const Edit& edit : edits) intake_.prefetch(edit.page);
-  for (const auto [places, page, offer] : edits) {
-    const PrefixMask waiting = places & table_.rows.page(page).listed() & ~table_.listed(page);
+  const bool has_catalogs = table_.catalogs.size() != 0;
+  for (std::size_t at = 0; at < edits.size() + 2 * edits_ahead; ++at) {
+    if (at < edits.size()) {
+      table_.rows.prefetch_page(edits[at].page);
+      intake_.prefetch_page(edits[at].page);
+    }
+    if (at - edits_ahead < edits.size()) intake_.prefetch_end(edits[at - edits_ahead].page);
+    if (at < 2 * edits_ahead) continue;
+    const auto [places, page, offer] = edits[at - 2 * edits_ahead];
+    const PrefixMask waiting =
+        places & table_.rows.page(page).listed() & ~(has_catalogs ? table_.listed(page) : 0);
     if (waiting != places) at_once.push_back({places & ~waiting, page, offer});
     if (waiting != 0 && intake_.add(source, {page, waiting}, offer)) full_pages.push_back(page);
   }
@@ -150,8 +161,13 @@ void Installer::put_all(RowId row, std::span<const Intake::Entry> entries,
   sources_near_[row / 64] |= sources;
   effort::spend(10 + size / 4 + 2 * added);
 
-  for (const std::uint16_t number : numbers.first(added))
-    note_change(row, OfferId::none, entries[number].offer);
+  // Unless somebody follows offers, the row need only be marked once.
+  for (const std::uint16_t number : numbers.first(added)) {
+    const OfferId offer = entries[number].offer;
+    if (feed_.are_offers_followed() || number == numbers.front() ||
+        (!undecided_.has(row) && may_alter_decision(routes, OfferId::none, offer)))
+      note_change(row, OfferId::none, offer);
+  }
   for (const Intake::Entry& entry : replacing_) {
     count(table_.sources[entry.source], entry.offer, -std::ptrdiff_t{table_.rows.size_of(row)});
     put(entry.source, row, entry.offer);

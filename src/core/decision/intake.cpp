@@ -1,6 +1,6 @@
 #include "core/decision/intake.hpp"
 
-#include <boost/sort/pdqsort/pdqsort.hpp>
+#include <numeric>
 
 namespace kestrel {
 namespace {
@@ -9,10 +9,28 @@ namespace {
 constexpr std::size_t entries_in_a_page = 256;
 // A router that was paused must not store a whole lap in one turn.
 constexpr Duration longest_turn = Milliseconds{100};
+constexpr unsigned bits_in_a_digit = 8;
+
+// One pass of a radix sort by source, which is several times as fast as comparing.
+std::vector<Intake::Entry> sorted_by_digit(std::span<const Intake::Entry> entries, unsigned shift) {
+  std::array<unsigned, 1 << bits_in_a_digit> places{};
+  const auto digit = [&](const Intake::Entry& entry) {
+    return (entry.source >> shift) % places.size();
+  };
+  for (const Intake::Entry& entry : entries) ++places[digit(entry)];
+  std::exclusive_scan(places.begin(), places.end(), places.begin(), 0U);
+  std::vector<Intake::Entry> sorted(entries.size());
+  for (const Intake::Entry& entry : entries) sorted[places[digit(entry)]++] = entry;
+  return sorted;
+}
 
 }  // namespace
 
-void Intake::prefetch(PageId page) const {
+void Intake::prefetch_page(PageId page) const {
+  if (page < pages_.size()) prefetch_line(&pages_[page]);
+}
+
+void Intake::prefetch_end(PageId page) const {
   if (page < pages_.size()) prefetch_line(pages_[page].data() + pages_[page].size());
 }
 
@@ -31,19 +49,14 @@ bool Intake::add(Slot source, PrefixGroup ids, OfferId offer) {
 
 std::vector<Intake::Entry> Intake::take(PageId page) {
   if (!has_any_in(page)) return {};
-  const std::vector<Entry> entries = std::move(pages_[page]);
-  std::vector<std::uint32_t> keys(entries.size());
-  for (std::size_t at = 0; const Entry& entry : entries) {
+  std::vector<Entry> entries = std::move(pages_[page]);
+  for (const Entry& entry : entries) {
     prefixes_[entry.source] -= count_bits(entry.prefixes);
     senders_ -= prefixes_[entry.source] == 0 ? 1 : 0;
-    keys[at] = std::uint32_t{entry.source} << 16 | at;
-    ++at;
   }
-  boost::sort::pdqsort_branchless(keys.begin(), keys.end());
-  std::vector<Entry> sorted(entries.size());
-  std::ranges::transform(keys, sorted.begin(),
-                         [&](std::uint32_t key) { return entries[key & 0xffff]; });
-  return sorted;
+  for (unsigned shift = 0; (prefixes_.size() - 1) >> shift != 0; shift += bits_in_a_digit)
+    entries = sorted_by_digit(entries, shift);
+  return entries;
 }
 
 void Intake::drop(Slot source) {
@@ -65,6 +78,9 @@ void Intake::keep_offers(OfferStore::Census& census) const {
 PageId Intake::next_page() {
   assert(!empty());
   while (!has_any_in(next_)) next_ = next_ < pages_.size() ? next_ + 1 : 0;
+  // The lap reads them in order.
+  if (has_any_in(next_ + 1))
+    prefetch_bytes(pages_[next_ + 1].data(), pages_[next_ + 1].size() * sizeof(Entry));
   return next_++;
 }
 

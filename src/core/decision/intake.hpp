@@ -36,7 +36,9 @@ class Intake {
   [[nodiscard]] bool has_any_in(PageId page) const {
     return page < pages_.size() && !pages_[page].empty();
   }
-  void prefetch(PageId page) const;
+  // One some time after the other, and both before add().
+  void prefetch_page(PageId page) const;
+  void prefetch_end(PageId page) const;
   // Returns whether the page is now full.
   bool add(Slot source, PrefixGroup ids, OfferId offer);
   // By source, and then in the order in which they came.

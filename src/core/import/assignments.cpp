@@ -34,7 +34,7 @@ bool Assignments::install(Slot source, bool may_wait) {
   const bool may_have_catalogs =
       table_.catalogs.size() != 0 && !table_.sources[source].takes_catalogs;
   bool has_room = true;
-  for (auto [prefixes, page, ticket] : part) {
+  for (auto [prefixes, page, ticket, family] : part) {
     OfferId offer = OfferId::none;
     if (ticket != Ticket::withdrawal && has_room) {
       if (may_have_catalogs)
@@ -43,8 +43,7 @@ bool Assignments::install(Slot source, bool may_wait) {
       Wanted& wanted = wanted_[std::to_underlying(ticket)];
       if (wanted.number == 0) wanted.number = offers.intern(words_of(ticket), wanted.hash);
       has_room = wanted.number != 0;
-      if (has_room)
-        offers.note_heard(offer = offer_id(wanted.number, table_.prefixes.family(page)));
+      if (has_room) offers.note_heard(offer = offer_id(wanted.number, family));
     }
     edits_.push_back({prefixes, page, offer});
   }

@@ -33,7 +33,7 @@ class Assignments {
       earlier->prefixes |= group.prefixes;
       return;
     }
-    pending_.push_back({group.prefixes, group.page, ticket});
+    pending_.push_back({group.prefixes, group.page, ticket, table_.prefixes.family(group.page)});
   }
 
   // What is added from now on needs a further install().
@@ -53,6 +53,7 @@ class Assignments {
     PrefixMask prefixes = 0;
     PageId page = 0;
     Ticket ticket = Ticket::withdrawal;
+    Family family = Family::ipv4;  // while its page is in the cache
   };
 
   PrefixMask name_listed(PrefixGroup ids, Offer offer);

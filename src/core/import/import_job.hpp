@@ -24,6 +24,8 @@ class ImportJob {
 
   // Meanwhile no prefix or label may be added to the table, or leave it.
   void prepare(const ImportProfile& profile, UpdateDialect dialect, PerFamily<bool> families);
+  // Instead of that.
+  void leave_all() { left_.push_back({0, count()}); }
 
   // By their numbers.
   struct Left {

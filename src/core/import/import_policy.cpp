@@ -3,6 +3,7 @@
 #include <array>
 #include <limits>
 
+#include "core/policy/roa_table.hpp"
 #include "core/policy/business_rules.hpp"
 #include "core/policy/condition_marks.hpp"
 #include "core/wire/border_attributes.hpp"
@@ -263,6 +264,11 @@ const char* to_string(Rejection rejection) {
       "it would take a neighbor's traffic off its link",
   };
   return reasons.at(std::to_underlying(rejection));
+}
+
+// While records are awaited, a filter may note the classes that it meets.
+bool ImportProfile::suits_any_thread() const {
+  return !resolves_next_hop && !note_unclaimed && !(roas && roas->is_awaited());
 }
 
 void strip_foreign_parts(const ImportProfile& profile, Attributes& route) {

@@ -54,7 +54,7 @@ struct ImportProfile {
     return (filter && filter->depends_on_prefix()) || is_guarded();
   }
   // Judging a route changes nothing, and asks nobody.
-  [[nodiscard]] bool suits_any_thread() const { return !resolves_next_hop && !note_unclaimed; }
+  [[nodiscard]] bool suits_any_thread() const;
   [[nodiscard]] bool reads_labels() const {
     return server || (filter && filter->touches_communities());
   }

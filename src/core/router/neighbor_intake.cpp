@@ -53,17 +53,14 @@ std::expected<void, Notification> Neighbor::import_left(const ImportJob& job, Im
 }
 
 void Neighbor::start_import(ImportJob& job) {
-  // A reload since they were read may have brought a policy that only this thread can run.
   const ImportProfile& profile = parts_.rib.import_profile(slot_);
-  const Agreement& agreement = session_.established()->agreement;
-  const auto prepare = [&job, &profile, &agreement](Buffer& /*scratch*/) {
-    job.prepare(profile, agreement.dialect, agreement.families);
-  };
-  if (Buffer unused; !profile.suits_any_thread()) {
-    prepare(unused);
-  } else {
-    parts_.host.start_job(prepare);
+  if (!profile.suits_any_thread()) {  // since a reload
+    job.leave_all();
+    return;
   }
+  parts_.host.start_job([&job, &profile, &terms = session_.established()->agreement](Buffer&) {
+    job.prepare(profile, terms.dialect, terms.families);
+  });
 }
 
 void Neighbor::finish_import(ImportJob& job, Instant now) {
