@@ -21,13 +21,13 @@ namespace kestrel {
 template <typename T>
 class FoldedArray {
  public:
-  [[nodiscard]] T operator[](std::size_t index) const {
+  [[nodiscard, gnu::always_inline]] T operator[](std::size_t index) const {
     if (const Flat* flat = if_open(index / width)) [[likely]]
       return (*flat)[index % width];
-    return index / width < folded_.size() ? look_up(folded_[index / width], index % width) : T{};
+    return look_up(index / width, index % width);
   }
   // The reference lasts until another element is edited.
-  T& edit(std::size_t index) {
+  [[gnu::always_inline]] T& edit(std::size_t index) {
     Flat* const flat = if_open(index / width);
     return (flat != nullptr ? *flat : open(index / width))[index % width];
   }
@@ -73,14 +73,16 @@ class FoldedArray {
   // NOLINTNEXTLINE(bugprone-sizeof-expression): more parts would outgrow the flat tile
   static constexpr std::size_t most_parts = sizeof(Flat) / sizeof(Part);
 
-  [[nodiscard]] Flat* if_open(std::size_t tile) const {
+  [[nodiscard, gnu::always_inline]] Flat* if_open(std::size_t tile) const {
     return tile < open_.size() ? open_[tile].get() : nullptr;
   }
   [[nodiscard]] const T* if_uniform(std::size_t tile) const {
     return tile < folded_.size() ? std::get_if<T>(&folded_[tile]) : &blank;
   }
 
-  static T look_up(const Folded& folded, std::size_t place) {
+  [[nodiscard, gnu::noinline]] T look_up(std::size_t tile, std::size_t place) const {
+    if (tile >= folded_.size()) return {};
+    const Folded& folded = folded_[tile];
     if (const T* only = std::get_if<T>(&folded)) return *only;
     if (const auto* flat = std::get_if<std::unique_ptr<Flat>>(&folded)) return (**flat)[place];
     const Part* part = std::get_if<Parts>(&folded)->get();

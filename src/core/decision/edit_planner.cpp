@@ -15,6 +15,8 @@ std::size_t EditPlanner::plan(std::span<const Edit> edits) {
   // Edits with one offer for one catalog, in the order of its blocks.
   boost::container::static_vector<std::pair<Catalog*, std::span<const Edit>>, edits_in_a_batch>
       runs;
+  for (const Edit& edit : edits.first(std::min(edits_in_a_batch, edits.size())))
+    table_.catalogs.prefetch_role(edit.page);
   std::size_t end = 0;
   while (end < std::min(edits_in_a_batch, edits.size())) {
     const std::size_t first = end++;
@@ -32,7 +34,11 @@ std::size_t EditPlanner::plan(std::span<const Edit> edits) {
       catalog->lone_twins.prefetch(table_.catalogs.role(edits[first].page).block,
                                    table_.catalogs.role(edits[end - 1].page).block);
     }
+    if (catalog != nullptr) table_.rows.prefetch(catalog->rest);
     runs.emplace_back(catalog, edits.subspan(first, end - first));
+  }
+  for (const auto& [catalog, run] : runs) {
+    if (catalog != nullptr) table_.rows.prefetch_class(table_.rows[catalog->rest]);
   }
   steps_.clear();
   twin_count_ = 0;

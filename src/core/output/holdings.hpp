@@ -26,9 +26,9 @@ struct Holding {
 // and those are noted by their ids. So no export policy ever splits a row.
 class Holdings {
  public:
-  Holding operator[](RowId row) const { return rows_[row]; }
+  [[gnu::always_inline]] Holding operator[](RowId row) const { return rows_[row]; }
   // The reference lasts until another row is edited.
-  Holding& edit(RowId row) { return rows_.edit(row); }
+  [[gnu::always_inline]] Holding& edit(RowId row) { return rows_.edit(row); }
   void prefetch(RowId row) const { rows_.prefetch(row); }
 
   // How much may stay unfolded.

@@ -125,6 +125,7 @@ Worklist Lane::gather(SlotMask recipients) {
       cut_at = index;
       return false;
     }
+    for (const unsigned at : SetBits{tile.rows}) holdings_.prefetch(index * 64 + at);
     for (const unsigned at : SetBits{tile.rows}) {
       if ((holdings_[index * 64 + at].owed & recipients) != 0) rows.push_back(index * 64 + at);
     }

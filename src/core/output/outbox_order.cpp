@@ -26,7 +26,8 @@ void Outbox::stop_at_gates(RowId row, Ruling& ruling) {
   if (ruling.verdict == Waits::Verdict::go && ruling.withdraw != 0)
     due |= ruling.withdraw & ~stopped_.passing & ~could_loop_with(row);
   if (due == 0) return;
-  if (waits_.is_pressing(row)) due &= ~holdings_[row].holders;
+  if ((due & holdings_[row].holders) != 0 && waits_.is_pressing(row))
+    due &= ~holdings_[row].holders;
   const SlotMask inside = due & recipients_.internal();
   const SlotMask downward = due & (recipients_.customers() | recipients_.collectors());
   const SlotMask stopped = gates_.stop(row, {inside, due & ~inside & ~downward, downward});
@@ -127,13 +128,16 @@ void Outbox::name_stopped_routes(SlotMask ready) {
   if (stopped_.unnamed.empty()) return;
   std::exchange(stopped_.unnamed, {}).for_each_word([&](std::size_t word, std::uint64_t rows) {
     ready = with_less_than(round_size(table_), ready);
+    for (const unsigned at : SetBits{rows}) prefetch_row(static_cast<RowId>(word * 64 + at));
     for (const unsigned at : SetBits{rows}) {
       const auto row = static_cast<RowId>(word * 64 + at);
-      const OfferId route = table_.rows[row].installed;
+      OfferId route = table_.rows[row].installed;
       const SlotMask due = is_named(route) ? ready & holdings_[row].owed & audience(route) : 0;
       if (due == 0 || waits_.verdict_on(row) != Waits::Verdict::go) continue;
       PrefixGroup room;
-      writer_.name_catalogs(route, table_.rows.members(row, room), due,
+      std::span<const PrefixGroup> ids = table_.rows.members(row, room);
+      go_by_known_place(row, route, ids, room);
+      writer_.name_catalogs(route, ids, due,
                             [](PrefixGroup /*ids*/, CatalogId /*catalog*/, SlotMask /*those*/) {});
     }
   });

@@ -33,6 +33,10 @@ class Catalogs {
   // Starts loading where it is.
   void prefetch(CatalogId id) const { prefetch_line(&by_id_[id]); }
 
+  void prefetch_role(PageId page) const {
+    if (page < roles_.size()) prefetch_line(&roles_[page]);
+  }
+
   // The same as its own flag, without waiting for it.
   [[nodiscard]] bool has_tails(CatalogId id) const { return have_tails_[id]; }
   void set_has_tails(Catalog& catalog) { have_tails_[catalog.id] = catalog.has_tails = true; }

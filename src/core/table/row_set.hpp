@@ -18,8 +18,10 @@ inline constexpr RowId no_row = 0;
 class RowSet {
  public:
   [[nodiscard]] bool empty() const { return used_words_ == 0; }
-  [[nodiscard]] bool has(RowId row) const { return (word(row / 64) & bit(row % 64)) != 0; }
-  [[nodiscard]] std::uint64_t word(std::size_t index) const {
+  [[nodiscard, gnu::always_inline]] bool has(RowId row) const {
+    return (word(row / 64) & bit(row % 64)) != 0;
+  }
+  [[nodiscard, gnu::always_inline]] std::uint64_t word(std::size_t index) const {
     return index < words_.size() ? words_[index] : 0;
   }
 
@@ -42,13 +44,11 @@ class RowSet {
     return static_cast<RowId>(index * 64 + lowest_bit(words_[index]));
   }
 
-  void add(RowId row) { add_word(row / 64, bit(row % 64)); }
+  [[gnu::always_inline]] void add(RowId row) { add_word(row / 64, bit(row % 64)); }
   // `rows` must not be zero.
-  void add_word(std::size_t index, std::uint64_t rows) {
-    if (index >= words_.size()) [[unlikely]] {
-      summary_.resize(index / 64 + 1);
-      words_.resize(summary_.size() * 64);
-    }
+  [[gnu::always_inline]] void add_word(std::size_t index, std::uint64_t rows) {
+    if (index >= words_.size()) [[unlikely]]
+      grow_to(index);
     used_words_ += words_[index] == 0 ? 1 : 0;
     words_[index] |= rows;
     summary_[index / 64] |= bit(index % 64);
@@ -59,7 +59,7 @@ class RowSet {
     remove(no_row);
   }
   // Returns whether it was there.
-  bool remove(RowId row) {
+  [[gnu::always_inline]] bool remove(RowId row) {
     if (!has(row)) return false;
     words_[row / 64] &= ~bit(row % 64);
     if (words_[row / 64] == 0) forget_word(row / 64);
@@ -121,6 +121,10 @@ class RowSet {
   }
 
  private:
+  [[gnu::noinline]] void grow_to(std::size_t index) {
+    summary_.resize(index / 64 + 1);
+    words_.resize(summary_.size() * 64);
+  }
   void forget_word(std::size_t index) {
     summary_[index / 64] &= ~bit(index % 64);
     --used_words_;

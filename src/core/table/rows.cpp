@@ -150,13 +150,22 @@ RowId Rows::set_apart(PrefixId id) {
   return row;
 }
 
-void Rows::prefetch_to_set_apart(PrefixId id) const {
-  pages_[page_of(id)].prefetch(place_of(id));
-  if ((pages_[page_of(id)].listed() & bit(place_of(id))) != 0) return;
-  if (const RowId rest = rest_of(page_of(id)); rows_[rest].is_class()) {
-    expect_splits({&rest, 1});
-    const Class& whole = classes_[rows_[rest].class_index()];
-    prefetch_line(whole.groups.data() + whole.position_of(catalogs_.role(page_of(id)).block));
+// Each load needs the one before it, so each has a pass of its own.
+void Rows::prefetch_to_set_apart(std::span<const PrefixId> ids) const {
+  boost::container::static_vector<RowId, page_size> rests;
+  for (const PrefixId id : ids) {
+    pages_[page_of(id)].prefetch(place_of(id));
+    prefetch(rests.emplace_back(rest_of(page_of(id))));
+  }
+  expect_splits({rests.data(), rests.size()});
+  for (const RowId rest : rests) {
+    prefetch_class(rows_[rest]);
+    rows_[rest].prefetch_offers();
+  }
+  for (std::size_t at = 0; at < ids.size(); ++at) {
+    if (!rows_[rests[at]].is_class()) continue;
+    const Class& whole = classes_[rows_[rests[at]].class_index()];
+    prefetch_line(whole.groups.data() + whole.position_of(catalogs_.role(page_of(ids[at])).block));
   }
 }
 

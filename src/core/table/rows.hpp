@@ -118,7 +118,8 @@ class Rows {
 
   // Gives the prefix a row of its own, which merges with no other until let_merge().
   RowId set_apart(PrefixId id);
-  void prefetch_to_set_apart(PrefixId id) const;
+  // For up to a page's worth of prefixes, some time after their pages and catalogs.
+  void prefetch_to_set_apart(std::span<const PrefixId> ids) const;
   [[nodiscard]] const RowSet& kept_apart() const { return kept_apart_; }
   // Returns whether it was kept apart.
   bool let_merge(RowId id) { return kept_apart_.remove(id); }

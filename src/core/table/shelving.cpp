@@ -1,5 +1,6 @@
 #include "core/table/shelving.hpp"
 
+#include <boost/container/static_vector.hpp>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "core/table/policy_classes.hpp"
@@ -24,6 +25,7 @@ std::optional<ShelvingFault> check(const Table& table, const Catalog& catalog,
   for (const auto [entry, id] : repeats) {
     table.twins.prefetch_page(page_of(id));
     table.rows.prefetch_page(page_of(id));
+    table.catalogs.prefetch_role(page_of(id));
   }
   for (const auto [entry, id] : repeats) table.twins.prefetch(id);
   for (const auto [entry, id] : repeats) {
@@ -57,14 +59,19 @@ bool is_in_a_run(const Table& table, std::span<const PrefixIndex::Repeat> repeat
 
 // In short loops, so that the waits for memory overlap.
 void load(Table& table, std::span<const PrefixIndex::Repeat> repeats) {
+  boost::container::static_vector<PrefixId, page_size> ids;
   for (const auto [entry, id] : repeats) {
+    if (const Catalog* first = first_home_of(table, ids.emplace_back(id)))
+      prefetch_bytes(first, 64);
+  }
+  table.rows.prefetch_to_set_apart({ids.data(), ids.size()});
+  for (const PrefixId id : ids) {
     if (const Catalog* first = first_home_of(table, id)) first->lone_twins.prefetch_end();
   }
-  for (const auto [entry, id] : repeats) table.rows.prefetch_to_set_apart(id);
 }
 
 void add_twins(Table& table, Catalog& catalog, std::span<const PrefixIndex::Repeat> repeats) {
-  constexpr std::size_t together = 64;
+  constexpr std::size_t together = page_size;
   for (std::size_t at = 0; at < repeats.size(); ++at) {
     if (at % together == 0)
       load(table, repeats.subspan(at, std::min(together, repeats.size() - at)));

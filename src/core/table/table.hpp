@@ -45,7 +45,7 @@ class Table {
     return offers.rank(id).is_eligible() && source_of(id).is_eligible();
   }
   // Where the source's offer is in the row, or would be.
-  [[nodiscard]] std::size_t position_of(Slot source, const Row& row) const {
+  [[nodiscard, gnu::always_inline]] std::size_t position_of(Slot source, const Row& row) const {
     const auto owner = [this](OfferId id) { return offers.source_of(id); };
     if (row.heap_bytes() > 24 * sizeof(OfferId)) [[unlikely]] {
       const std::span<const OfferId> all = row.offers();
@@ -58,7 +58,7 @@ class Table {
     const OfferId found = row.offer_at(position);
     return offers.source_of(found) == source ? found : OfferId::none;
   }
-  [[nodiscard]] OfferId offer_of(Slot source, RowId row) const {
+  [[nodiscard, gnu::always_inline]] OfferId offer_of(Slot source, RowId row) const {
     return offer_at(source, rows[row], position_of(source, rows[row]));
   }
 

@@ -9,6 +9,14 @@ namespace {
 
 constexpr std::size_t starts_size = sizeof(BodyBlock::starts);
 
+// By a prefix's length, the bits of its last byte that lie past it.
+constexpr auto spare_bits = [] {
+  std::array<std::uint8_t, 256> bits{};
+  for (unsigned length = 0; length < bits.size(); ++length)
+    bits.at(length) = (1U << (-length % 8)) - 1;
+  return bits;
+}();
+
 // Null if all is well.
 using Fault = const char*;
 
@@ -18,22 +26,21 @@ Fault read_prefixes(Reader& reader, CatalogBody& body, BodyBlock& block) {
   unsigned shortest = 1;
   unsigned longest = 0;
   unsigned stray_bits = 0;
-  const auto note = [&](std::size_t size) {
-    const unsigned length = rest[at];
-    at += size;
-    shortest = std::min(shortest, length);
-    longest = std::max(longest, length);
-    stray_bits |= rest[at - 1] & ((1U << (-length % 8)) - 1);
-  };
   for (unsigned left = count_bits(block.places); left > 0;) {
     if (left >= 4 && at + quartet_size <= rest.size() && is_quartet(&rest[at])) {
 #pragma GCC unroll 4
-      for (unsigned count = 0; count < 4; ++count) note(quartet_size / 4);
+      for (unsigned count = 0; count < 4; ++count, at += 4)
+        stray_bits |= rest[at + 3] & spare_bits[rest[at]];
+      longest = std::max(longest, 24U);
       left -= 4;
       continue;
     }
     if (at >= rest.size() || at + encoded_size(rest[at]) > rest.size()) return "it is cut short";
-    note(encoded_size(rest[at]));
+    const unsigned length = rest[at];
+    at += encoded_size(length);
+    shortest = std::min(shortest, length);
+    longest = std::max(longest, length);
+    stray_bits |= rest[at - 1] & spare_bits[length];
     --left;
   }
   block.longest = longest;
@@ -55,8 +62,46 @@ Fault check_label(Label label, bool has_tails) {
   return is_sound ? nullptr : "a tail is too long or has AS 0";
 }
 
+// A well-known community and a tail's mark both begin so. It reads one byte past each eight.
+bool may_have_well_known(const std::uint8_t* bytes, std::size_t size) {
+  using boost::endian::load_little_u64;
+  constexpr std::uint64_t each = 0x0101010101010101;
+  std::uint64_t found = 0;
+  for (std::size_t at = 0; at < size; at += 8) {
+    const std::uint64_t pairs = load_little_u64(bytes + at) & load_little_u64(bytes + at + 1);
+    found |= (~pairs - each) & pairs;
+  }
+  return (found & 0x80 * each) != 0;
+}
+
+// Nearly every block plainly keeps the rules. Seeing that needs no loop over a label's communities,
+// whose end the processor would guess wrong. It takes nothing from the reader if it is in doubt.
+bool read_ordinary_labels(Reader& reader, BodyBlock& block) {
+  const Bytes rest = reader.rest();
+  std::size_t at = 0;
+  std::size_t last_at = 0;
+  std::uint64_t last_sign = 0;
+  for (unsigned left = count_bits(block.starts); left > 0; --left) {
+    if (at >= rest.size() || rest[at] - 1U >= most_communities_in_a_label) return false;
+    const std::size_t end = at + 1 + rest[at] * community_size;
+    if (end + sizeof(std::uint64_t) > rest.size()) return false;
+    // Labels that differ here are not the same.
+    const std::uint64_t sign = boost::endian::load_little_u64(&rest[at]) << 24 ^
+                               boost::endian::load_little_u32(&rest[end - community_size]);
+    if (std::exchange(last_sign, sign) == sign &&
+        std::ranges::equal(rest.subspan(last_at, at - last_at), rest.subspan(at, end - at)))
+      return false;
+    last_at = std::exchange(at, end);
+  }
+  if (at == 0 || may_have_well_known(rest.data(), at)) return false;
+  block.labels = reader.take(at);
+  block.last_label_at = static_cast<std::uint16_t>(last_at);
+  return true;
+}
+
 Fault read_labels(Reader& reader, CatalogBody& body, BodyBlock& block) {
   if ((block.starts & ~block.places) != 0) return "a label starts at no entry";
+  if (!body.has_tails && read_ordinary_labels(reader, block)) return nullptr;
   const Bytes rest = reader.rest();
   Label last;
   bool is_first = &block == body.blocks.data() && (block.starts & 1) != 0;

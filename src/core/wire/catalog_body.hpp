@@ -30,7 +30,7 @@ struct BodyBlock {
   std::uint64_t starts = 0;
   Bytes prefixes;
   Bytes labels;          // for each start, a count and the communities
-  unsigned longest = 0;  // of the prefixes' lengths
+  unsigned longest = 0;  // no prefix is longer, and some take as many bytes
   std::uint16_t last_label_at = 0;
   bool has_empty_label = false;  // among those that start
 
