@@ -11,8 +11,9 @@
 namespace kestrel {
 
 // Threads that write to sockets beside the main one. Most of a large router's time is spent on
-// copying the same bytes for each recipient (journal/writer-threads.md). No thread is started
-// until a round has many recipients, and none runs outside a round.
+// copying the same bytes for each recipient (journal/writer-threads.md). They also prepare the
+// import of many full tables. No thread is started until a round has several jobs, and none runs
+// outside a round.
 class Writers {
  public:
   Writers() = default;
