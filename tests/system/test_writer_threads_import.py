@@ -17,7 +17,7 @@ EARLY = 8
 
 def test_late_feeds_are_stored_whole_and_survive_an_upgrade(network: Network) -> None:
     kestrel = Kestrel(network, hold_time=90)
-    feeds = [Speaker(network, 65001 + number).attach(kestrel, "feed") for number in range(EARLY + 4)]
+    feeds = [Speaker(network, 65001 + at).attach(kestrel, "feed") for at in range(EARLY + 4)]
     start_with(kestrel, *feeds, wrapper=WITHOUT_A_QUOTA)
 
     def counts() -> list[int]:

@@ -2,9 +2,9 @@
 
 #include <functional>
 
-#include "core/decision/intake.hpp"
 #include "core/decision/change_feed.hpp"
 #include "core/decision/edit_planner.hpp"
+#include "core/decision/intake.hpp"
 #include "core/table/shelving.hpp"
 
 namespace kestrel {

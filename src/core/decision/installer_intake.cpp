@@ -125,7 +125,8 @@ void Installer::split_for(PageId page, std::span<Intake::Entry> entries) {
   effort::spend(3 * entries.size());
 }
 
-// The numbered entries are in the order of their sources. Those that replace none enter in one merge.
+// The numbered entries are in the order of their sources. Those that replace none enter in one
+// merge.
 void Installer::put_all(RowId row, std::span<const Intake::Entry> entries,
                         std::span<std::uint16_t> numbers) {
   Row& routes = table_.rows[row];

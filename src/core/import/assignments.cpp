@@ -24,7 +24,8 @@ Assignments::Ticket Assignments::ticket_for(Offer::Words words) {
 bool Assignments::install(Slot source, bool may_wait) {
   OfferStore& offers = table_.offers;
   // In one burst: a prefetch on its own waits for its page to be looked up.
-  for (const Wanted& wanted : std::span{wanted_}.subspan(installed_parts_ == 0 ? 1 : wanted_.size()))
+  for (const Wanted& wanted :
+       std::span{wanted_}.subspan(installed_parts_ == 0 ? 1 : wanted_.size()))
     offers.prefetch_index(wanted.hash);
   std::span<const Pending> part = pending_;
   const bool is_last = installed_parts_ == part_ends_.size();

@@ -39,7 +39,9 @@ class ImportJob {
     return bodies_.bytes().first(ends_[number]).subspan(number == 0 ? 0 : ends_[number - 1]);
   }
   // Stores the next part. False if the table had no room for something.
-  bool commit_part(bool may_wait) { return importer_.batch().assignments().install(source_, may_wait); }
+  bool commit_part(bool may_wait) {
+    return importer_.batch().assignments().install(source_, may_wait);
+  }
 
  private:
   void leave(std::size_t number);

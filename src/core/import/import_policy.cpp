@@ -3,9 +3,9 @@
 #include <array>
 #include <limits>
 
-#include "core/policy/roa_table.hpp"
 #include "core/policy/business_rules.hpp"
 #include "core/policy/condition_marks.hpp"
+#include "core/policy/roa_table.hpp"
 #include "core/wire/border_attributes.hpp"
 
 namespace kestrel {

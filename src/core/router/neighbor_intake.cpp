@@ -66,7 +66,8 @@ void Neighbor::start_import(ImportJob& job) {
 void Neighbor::finish_import(ImportJob& job, Instant now) {
   for (const ImportJob::Left left : job.left()) {
     if (!is_established()) break;
-    const auto imported = job.commit_part(may_wait()) ? import_left(job, left, now) : table_is_full();
+    const auto imported =
+        job.commit_part(may_wait()) ? import_left(job, left, now) : table_is_full();
     if (!imported) session_.reset(imported.error(), now);
   }
   parts_.rib.exporter().forget_event();

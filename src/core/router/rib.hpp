@@ -78,7 +78,9 @@ class Rib {
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool is_settled() const;
   // Some UPDATEs have been read, and have yet to reach the rows.
-  [[nodiscard]] bool has_waiting_input() const { return !intake().empty() || !import_jobs_.empty(); }
+  [[nodiscard]] bool has_waiting_input() const {
+    return !intake().empty() || !import_jobs_.empty();
+  }
   [[nodiscard]] bool has_waiting_input_of(Slot slot) const {
     return intake().has_any_of(slot) || import_jobs_.bytes_of(slot) != 0;
   }

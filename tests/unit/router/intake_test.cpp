@@ -162,12 +162,11 @@ void expect_the_same(WideRouter& one, WideRouter& other) {
     EXPECT_EQ(one.its(at).stale(), other.its(at).stale()) << at;
     EXPECT_EQ(one.its(at).has_sent_its_table(), other.its(at).has_sent_its_table()) << at;
   }
-  for_each_prefix({Family::ipv4, BusyRouter::nlri_of(0, table_size + 700).bytes()},
-                  [&](const Prefix& prefix) {
-                    if (testing::Test::HasFailure()) return;
-                    EXPECT_TRUE(one.offers_for(prefix) == other.offers_for(prefix))
-                        << to_string(prefix);
-                  });
+  for_each_prefix(
+      {Family::ipv4, BusyRouter::nlri_of(0, table_size + 700).bytes()}, [&](const Prefix& prefix) {
+        if (testing::Test::HasFailure()) return;
+        EXPECT_TRUE(one.offers_for(prefix) == other.offers_for(prefix)) << to_string(prefix);
+      });
   EXPECT_TRUE(one.held() == other.held());
 }
 
