@@ -167,24 +167,13 @@ bool DuePaths::encode(OfferId offer, PrefixGroup& ids, DuePath& path) {
   if (table_.offers[offer].is_tailed() && (bank_.on_tail(label) & bit(position_)) != 0)
     return false;
 
-  PrefixClass prefix_class{};
-  if (profile.depends_on_prefix()) {
-    table_.unpack(offer, unfiltered_, label);
-    prefix_class = keep_alike(ids.prefixes, [&](unsigned place) {
-      return profile.classify(table_.prefixes.prefix(prefix_id(ids.page, place)), unfiltered_);
-    });
-  }
-
+  const PrefixClass prefix_class = narrow_to_class(table_, offer, label, profile, ids, unfiltered_);
   const unsigned prepends =
       profile.server ? Steering{bank_, table_.offers[offer]}.prepends_for(position_) : 0;
   path.route.encode(table_, offer, family_of(offer), profile, prefix_class, label, prepends);
   const std::size_t room = path.route.room();
   const std::size_t id_size = profile.path_ids[family_of(offer)] ? sizeof(PathIdentifier) : 0;
-  const auto fits = [&](unsigned place) {
-    return room >= id_size + table_.prefixes.encoded_size_of(prefix_id(ids.page, place));
-  };
-  if (room == 0 || (room < id_size + largest_encoded_prefix && !keep_alike(ids.prefixes, fits)))
-    return false;
+  if (!narrow_to_fit(table_, room - std::min(room, id_size), ids)) return false;
 
   path.offer = offer;
   path.cell = cell_for(path);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <span>
 #include <vector>
 
@@ -32,9 +34,17 @@ constexpr PathIdentifier path_id_of(std::size_t cell) {
 }
 
 // An Adj-RIB-Out, at 8 bytes a path. The prefixes of a page have equally many cells.
+//
+// A copy borrows the other's cells until either changes one, and a withdrawal changes none. So
+// all the members that fall behind their group in one change need at most one more record.
 class HeldPaths {
  public:
   HeldPaths(Budget& budget, Slot payer) : budget_{budget}, payer_{payer} {}
+  HeldPaths(const HeldPaths&) = delete;
+  HeldPaths& operator=(const HeldPaths&) = delete;
+  HeldPaths(HeldPaths&&) = delete;
+  HeldPaths& operator=(HeldPaths&&) = delete;
+  ~HeldPaths();
 
   // The session that ends if it needs more memory than is left.
   [[nodiscard]] Slot payer() const { return payer_; }
@@ -53,7 +63,7 @@ class HeldPaths {
   [[nodiscard]] std::size_t cells_of(PrefixId id) const { return layers_of(page_of(id)).size(); }
   [[nodiscard]] Cell at(PrefixId id, std::size_t cell) const {
     const auto layers = layers_of(page_of(id));
-    return cell < layers.size() ? layers[cell].cells[place_of(id)] : Cell{};
+    return cell < layers.size() ? layers[cell].at(place_of(id)) : Cell{};
   }
 
   // Those of the prefixes that have the same cells as the lowest.
@@ -69,9 +79,20 @@ class HeldPaths {
   void mark_for_resending(PageId page);
 
  private:
+  struct Cells : boost::intrusive_ref_counter<Cells, boost::thread_unsafe_counter> {
+    std::array<Cell, page_size> by_place;
+    const HeldPaths* lender = nullptr;
+    const HeldPaths* borrower = nullptr;  // the last, for as long as it has them
+  };
   struct Layer {
     PrefixMask used = 0;
-    std::array<Cell, page_size> cells;
+    boost::intrusive_ptr<Cells> cells;  // null if none is used. The others may have any value
+
+    [[nodiscard]] Cell at(unsigned place) const {
+      return (used & bit(place)) != 0 ? cells->by_place[place] : Cell{};
+    }
+    // Those of the places whose values are not the other's.
+    [[nodiscard]] PrefixMask differing(const Layer& other, PrefixMask places) const;
   };
   struct Page {
     PrefixMask held = 0;
@@ -90,6 +111,8 @@ class HeldPaths {
     return page != nullptr ? page->layers : std::span<const Layer>{};
   }
   Page& make_room(PageId id, std::size_t cells);
+  Cells& edit(Layer& layer);
+  void release(Layer& layer);
   void empty(Layer& layer, PrefixMask places);
   void free_if_empty(PageId id);
 

@@ -40,12 +40,8 @@ void PathWriter::write(Announcement& announcement) const {
                               ? announce_paths(announcement.route, nlri, limit, *to.out)
                               : announcement.route.write(nlri, limit, *to.out);
   announcement.nlri.clear();
-  if (shared_ == nullptr || !announcement.has_our_next_hop) return;
-  for (std::size_t at = start; at < to.out->size();
-       at += load_big_u16(to.out->data() + at + marker_size)) {
-    shared_->next_hops[announcement.family].push_back(
-        static_cast<std::uint32_t>(at + announcement.route.next_hop_offset()));
-  }
+  if (shared_ != nullptr && announcement.has_our_next_hop)
+    shared_->note_next_hops(start, announcement.family, announcement.route);
 }
 
 void PathWriter::finish() {

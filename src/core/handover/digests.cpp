@@ -21,13 +21,14 @@ class BankDigests {
               recipients & ~bank_.clients() & outbox_.audience(route));
     const SlotMask clients = recipients & bank_.clients(family_of(route));
     if (clients == 0) return;
-    for (const ClientRoutes::Share& share :
-         outbox_.clients()->routes().choose(row, clients, false)) {
-      if (share.form == ClientForms::Id::none) continue;
-      const auto [lead, attributes] = outbox_.clients()->forms().bytes_of(share.form);
-      const std::uint64_t hash = XXH3_64bits_withSeed(attributes.data(), attributes.size(),
-                                                      XXH3_64bits(lead.data(), lead.size()));
-      sums_[{share.clients, no_next_hop}] += hash_of(share.ids) * (hash | 1U);
+    ClientRoutes& routes = outbox_.clients()->routes();
+    const auto shares = routes.choose(row, clients, false);
+    if (std::ranges::none_of(shares, &ClientRoutes::Share::tags)) {
+      add_shares(shares);
+    } else {
+      bank_.for_each_kind(clients, 0, [&](SlotMask kind, const ExportProfile& /*profile*/) {
+        add_shares(routes.choose(row, kind, false));
+      });
     }
     outbox_.clients()->forms().trim();
   }
@@ -46,6 +47,16 @@ class BankDigests {
   // Otherwise a family. Recipients of one kind differ only in our next hop.
   static constexpr std::uint8_t no_next_hop = all_families.size();
 
+  void add_shares(std::span<const ClientRoutes::Share> shares) {
+    for (const ClientRoutes::Share& share : shares) {
+      if (share.form == ClientForms::Id::none) continue;
+      const auto [lead, attributes] = outbox_.clients()->forms().bytes_of(share.form);
+      const std::uint64_t hash = XXH3_64bits_withSeed(attributes.data(), attributes.size(),
+                                                      XXH3_64bits(lead.data(), lead.size()));
+      sums_[{share.clients, no_next_hop}] += hash_of(share.ids) * (hash | 1U);
+    }
+  }
+
   void add_route(OfferId offer, std::span<const PrefixGroup> ids, SlotMask recipients) {
     places_.clear();
     for (const PrefixGroup group : ids) {
@@ -62,7 +73,7 @@ class BankDigests {
       for (const PrefixGroup group : places_) judge_.for_each(group, add);
     };
     for_each_lot(table_, bank_, offer, places_, recipients,
-                 [&](SlotMask those, const ExportProfile& profile, const TagColumns& tags) {
+                 [&](SlotMask those, const ExportProfile& profile, const OwnTags& tags) {
                    tags.empty() ? add_for(those, profile) : bank_.for_each_kind(those, 0, add_for);
                  });
   }

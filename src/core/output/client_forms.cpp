@@ -11,32 +11,8 @@ constexpr std::size_t largest_share = 1 << 30;
 
 }  // namespace
 
-ClientForms::ScreenMask ClientForms::bit_for_screen(std::uint64_t identity) {
-  const std::size_t index = std::ranges::find(screens_, identity) - screens_.begin();
-  if (index == std::numeric_limits<ScreenMask>::digits) return 0;
-  if (index == screens_.size()) screens_.push_back(identity);
-  return ScreenMask{1} << index;
-}
-
-std::size_t ClientForms::number_of_dialect(ExportProfile profile) {
-  profile = profile.without_rules();
-  const auto is_alike = [&](const ExportProfile& known) { return known.encodes_like(profile); };
-  const std::size_t index = std::ranges::find_if(dialects_, is_alike) - dialects_.begin();
-  if (index == dialects_.size()) dialects_.push_back(std::move(profile));
-  return index;
-}
-
-void ClientForms::begin_era() {
-  if (dialects_.empty()) return;
-  ++era_;
-  screens_.clear();
-  dialects_.clear();
-  std::fill_n(rows_.data(), rows_.size(), RowNotes{});
-  clear();
-}
-
 ClientForms::Id ClientForms::find(OfferId offer, std::uint64_t key) {
-  Id id = notes_[number_of(offer)].newest;
+  Id id = newest_[number_of(offer)];
   for (unsigned searched = 0; id != Id::none && searched < most_forms_searched; ++searched) {
     if ((*this)[id].key == key) return id;
     id = (*this)[id].older;
@@ -46,7 +22,7 @@ ClientForms::Id ClientForms::find(OfferId offer, std::uint64_t key) {
 
 ClientForms::Id ClientForms::add(OfferId offer, std::uint64_t key, const ExportedRoute& route) {
   const EncodedRoute encoded = route.room() == 0 ? EncodedRoute{} : route.message().encoded();
-  Id& newest = notes_on(offer).newest;
+  Id& newest = newest_.edit(number_of(offer));
   const Form form{key, newest, static_cast<std::uint16_t>(route.room()),
                   static_cast<std::uint16_t>(encoded.mp_reach_lead.size()),
                   static_cast<std::uint16_t>(encoded.attributes.size())};
@@ -67,12 +43,12 @@ bool ClientForms::are_alike(Id one, Id other) const {
 void ClientForms::trim() {
   const std::size_t share = std::min({std::max(3 * table_.offers.bytes(), usual_share),
                                       table_.budget.share(Scratch::forms) / 2, largest_share});
-  if (forms_.size() + bytes_kept_ + notes_.folded_bytes() > std::max(share, least_share)) clear();
-  notes_.keep_open(std::max(table_.budget.share(Scratch::forms), least_share) / 8);
+  if (forms_.size() + bytes_kept_ + newest_.folded_bytes() > std::max(share, least_share)) clear();
+  newest_.keep_open(std::max(table_.budget.share(Scratch::forms), least_share) / 8);
 }
 
 void ClientForms::clear() {
-  notes_ = {};
+  newest_ = {};
   forms_ = {};
   if (std::exchange(bytes_kept_, 0) == 0) return;
   kept_.release();

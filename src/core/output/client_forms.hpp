@@ -7,8 +7,6 @@
 
 namespace kestrel {
 
-struct ClientMenu;
-
 // What has been worked out about offers for a route server's clients, so that no other bank and no
 // later arrival works it out again. It is a cache, and may be emptied between any two rounds.
 //
@@ -16,13 +14,6 @@ struct ClientMenu;
 class ClientForms : private RowFollower {
  public:
   enum class Id : std::uint32_t { none };
-  // A bit for each of the first screens that any bank has had.
-  using ScreenMask = std::uint32_t;
-  struct Notes {
-    Id newest = Id::none;
-    ScreenMask failed = 0;
-    bool operator==(const Notes&) const = default;
-  };
   struct Form {
     std::uint64_t key = 0;
     Id older = Id::none;
@@ -30,21 +21,41 @@ class ClientForms : private RowFollower {
     std::uint16_t lead_size = 0;
     std::uint16_t size = 0;
   };
+  // One of a row's routes, as the client got it for whom the menu was made.
+  struct Choice {
+    std::uint64_t treatment = 0;  // what that client's policy did, in terms that hold for any bank
+    Id form = Id::none;
+    Slot source = local_slot;
+    bool is_private = false;
+    // Of `asns`: those that it must not go to, and then those that it may go to.
+    std::uint16_t barred_end = 0;
+    std::uint16_t end = 0;
+    const std::uint32_t* asns = nullptr;
+  };
+  // All that most clients need of a row's prefixes, in a few cache lines: those as they are sent,
+  // and their first few routes, the best first. So sending a table reads no offer, page or rule.
+  struct Menu {
+    OfferId installed = OfferId::none;
+    Id first_form = Id::none;  // to load ahead
+    bool is_complete = false;  // there is no further route
+    std::uint64_t kind = 0;    // of the client for whom it was made
+    PrefixGroup ids;
+    Bytes nlri;
+    std::span<const Choice> choices;
+    const Menu* next = nullptr;  // for the row's other prefixes
+  };
 
   explicit ClientForms(Table& table) : table_{table} { table.rows.add_follower(*this); }
 
-  Notes& notes_on(OfferId offer) { return notes_.edit(number_of(offer)); }
-  // The screens that all of the row's prefixes are known to fail.
-  ScreenMask& failed_by(RowId row) { return rows_[row].failed; }
   // Null until it is needed.
-  [[nodiscard]] const ClientMenu* const& menu_of(RowId row) const { return rows_[row].menu; }
-  const ClientMenu*& edit_menu(RowId row) {
+  [[nodiscard]] const Menu* const& menu_of(RowId row) const { return menus_[row]; }
+  const Menu*& edit_menu(RowId row) {
     with_menus_.add(row);
-    return rows_[row].menu;
+    return menus_[row];
   }
   // Call when the row's offers change.
   void forget_menu(RowId row) {
-    if (rows_[row].menu != nullptr) rows_[row].menu = nullptr;
+    if (menus_[row] != nullptr) menus_[row] = nullptr;
   }
   // A copy that lasts as long as the forms.
   template <typename T>
@@ -53,14 +64,6 @@ class ClientForms : private RowFollower {
     T* const copy = std::pmr::polymorphic_allocator<T>{&kept_}.allocate(values.size());
     return {copy, std::uninitialized_copy(values.begin(), values.end(), copy)};
   }
-
-  // These two give answers that hold for one era.
-  ScreenMask bit_for_screen(std::uint64_t identity);
-  // The same for profiles that differ only in their rules.
-  std::size_t number_of_dialect(ExportProfile profile);
-  [[nodiscard]] unsigned era() const { return era_; }
-  // Call when rules have changed, so that the old ones give up their bits.
-  void begin_era();
 
   Id find(OfferId offer, std::uint64_t key);
   Id add(OfferId offer, std::uint64_t key, const ExportedRoute& route);
@@ -78,41 +81,37 @@ class ClientForms : private RowFollower {
   }
   [[nodiscard]] bool are_alike(Id one, Id other) const;
 
-  // Ends every Id and menu, if they have outgrown their share of memory.
+  // Ends every Id and menu.
+  void clear();
+  // The same, if they have outgrown their share of memory.
   void trim();
+  // Or if they were made under another policy, which no key stands for.
+  void follow_policy(const std::shared_ptr<const ServerPolicy>& policy) {
+    if (!are_equal(std::exchange(policy_, policy), policy)) clear();
+  }
   // Call before offers' numbers are freed. Menus keep their forms.
-  void forget_offers() { notes_ = {}; }
+  void forget_offers() { newest_ = {}; }
 
  private:
-  struct RowNotes {
-    const ClientMenu* menu = nullptr;
-    ScreenMask failed = 0;
-  };
-
   [[nodiscard]] const std::uint8_t* start_of(Id id) const {
     return forms_.bytes().data() + std::to_underlying(id);
   }
-  void clear();
-  void fit(RowId end) override { rows_.grow_to(end); }
+  void fit(RowId end) override { menus_.grow_to(end); }
   void split(RowId from, RowId to) override {
-    rows_[to] = rows_[from] = {nullptr, rows_[from].failed};
+    for (const RowId row : {from, to}) forget_menu(row);
   }
-  void release_ids(RowId first, RowId end) override { rows_.release(first, end); }
+  void release_ids(RowId first, RowId end) override { menus_.release(first, end); }
   [[nodiscard]] bool may_merge(RowId /*row*/, RowId /*into*/) const override { return true; }
-  void merged(RowId row, RowId into) override {
-    rows_[into] = {nullptr, rows_[into].failed & std::exchange(rows_[row], {}).failed};
-  }
+  void merged(RowId row, RowId into) override { split(row, into); }
 
   const Table& table_;
-  FoldedArray<Notes> notes_;  // by the offer's number
-  Buffer forms_;              // each Form, and then its bytes
-  ZeroedArray<RowNotes> rows_;
+  std::shared_ptr<const ServerPolicy> policy_;
+  FoldedArray<Id> newest_;  // by the offer's number
+  Buffer forms_;            // each Form, and then its bytes
+  ZeroedArray<const Menu*> menus_;
   RowSet with_menus_;  // and some that have lost theirs
   std::pmr::monotonic_buffer_resource kept_;
   std::size_t bytes_kept_ = 0;
-  std::vector<std::uint64_t> screens_;
-  std::vector<ExportProfile> dialects_;
-  unsigned era_ = 1;
 };
 
 }  // namespace kestrel

@@ -1,6 +1,7 @@
-#include "core/output/client_menus.hpp"
+// How a row's menus (client_forms.hpp) are made and read.
 
-#include <boost/container/small_vector.hpp>
+#include "core/output/client_routes.hpp"
+#include "core/output/steering.hpp"
 
 namespace kestrel {
 namespace {
@@ -9,7 +10,7 @@ constexpr std::size_t most_choices = 5;
 
 // False if the route asks for prepends.
 bool list_asns(const Recipients& bank, Offer route, ClientForms& forms,
-               ClientMenu::Choice& choice) {
+               ClientForms::Choice& choice) {
   const auto path = route.attributes().path();
   boost::container::small_vector<std::uint32_t, 128> asns(path.begin(), path.end());
   boost::container::small_vector<std::uint32_t, 128> named;
@@ -20,7 +21,6 @@ bool list_asns(const Recipients& bank, Offer route, ClientForms& forms,
     choice.is_private |= order.control == Control::to_nobody_else;
     has_prepends |= order.control >= Control::prepend_once;
   });
-  choice.path_end = path.size();
   choice.barred_end = asns.size();
   if (choice.is_private) asns.insert(asns.end(), named.begin(), named.end());
   choice.end = asns.size();
@@ -30,31 +30,82 @@ bool list_asns(const Recipients& bank, Offer route, ClientForms& forms,
 
 }  // namespace
 
-ClientMenu& ClientMenu::make(const Table& table, const Recipients& bank, ClientForms& forms,
-                             ClientRules& rules, RowId row, PrefixGroup ids,
-                             std::span<const OfferId> ranking, unsigned client) {
-  const ClientMenu blank{.installed = ranking.front(), .ids = ids};
-  ClientMenu& menu = forms.keep(std::span<const ClientMenu>{&blank, 1}).front();
-  boost::container::small_vector<Choice, most_choices> choices;
-  menu.is_complete = std::ranges::all_of(ranking, [&](OfferId offer) {
-    const Offer route = table.offers[offer];
+const ClientForms::Menu* ClientRoutes::menus_of(RowId row, unsigned client) {
+  const Row& routes = table_.rows[row];
+  const Menu* const known = forms_.menu_of(row);
+  if (known != nullptr && known->installed == routes.installed) return known;
+  const Menu*& first = forms_.edit_menu(row);
+  if (offer_at(row, 1, routes.first()) == OfferId::none) ranking_ = {routes.installed};
+  PrefixGroup left;
+  left = table_.rows.members(row, left).front();
+  for (const Menu** link = &first; left.prefixes != 0;) {
+    Menu& menu = make_menu(row, left, client);
+    left.prefixes &= ~menu.ids.prefixes;
+    *std::exchange(link, &menu.next) = &menu;
+  }
+  return first;
+}
+
+// For those of `ids` that the client gets alike.
+ClientForms::Menu& ClientRoutes::make_menu(RowId row, PrefixGroup ids, unsigned client) {
+  SharedRules& rules = bank_.rules();
+  const Menu blank{
+      .installed = ranking_.front(), .kind = rules.kind_of(table_, client).key, .ids = ids};
+  Menu& menu = forms_.keep(std::span<const Menu>{&blank, 1}).front();
+  boost::container::small_vector<ClientForms::Choice, most_choices> choices;
+  menu.is_complete = std::ranges::all_of(ranking_, [&](OfferId offer) {
+    const Offer route = table_.offers[offer];
     if (route.assessment().reach == Reach::nobody) return true;
-    if (!route.assessment().is_served || route.is_tailed() || choices.size() == most_choices)
+    ClientForms::Choice choice{.source = route.source()};
+    if (!route.assessment().is_served || route.is_tailed() || choices.size() == most_choices ||
+        !list_asns(bank_, route, forms_, choice))
       return false;
-    Choice choice{.source = route.source()};
-    const ClientRules::Lot lot = rules.sort(offer, {}, row, menu.ids, bit(client)).front();
-    choice.treatment = rules.last_treatment();
+    const Lot lot = sort(rules, offer, row, menu.ids, bit(client)).front();
+    choice.treatment = lot.treatment;
     choice.form = lot.form;
-    if (!list_asns(bank, route, forms, choice)) return false;
     choices.push_back(choice);
     return true;
   });
-  menu.choices = forms.keep(std::span<const Choice>{choices.data(), choices.size()});
+  menu.choices = forms_.keep(std::span<const ClientForms::Choice>{choices.data(), choices.size()});
   if (!choices.empty()) menu.first_form = choices.front().form;
   Buffer nlri;
-  table.prefixes.append_nlri(menu.ids, nlri);
-  menu.nlri = forms.keep(nlri.bytes());
+  table_.prefixes.append_nlri(menu.ids, nlri);
+  menu.nlri = forms_.keep(nlri.bytes());
   return menu;
+}
+
+// Whether their policies do with the route what that of the menu's client did. No key stands for
+// the RPKI records.
+inline bool ClientRoutes::serves(const Menu& menu, const ClientForms::Choice& choice, RowId row,
+                                 SlotMask clients) {
+  SharedRules& rules = bank_.rules();
+  const SharedRules::Kind kind = rules.kind_of(table_, lowest_bit(clients));
+  if (kind.key == menu.kind && (clients & ~kind.members) == 0 && !kind.uses_roas) return true;
+  const OfferId offer = table_.offers.source_of(menu.installed) == choice.source
+                            ? menu.installed
+                            : table_.offer_of(choice.source, row);
+  const SharedRules::Sorting sorting = screen(rules, offer, menu.ids, clients);
+  return sorting.refusing == 0 && sorting.lots.size() == 1 && sorting.tags.empty() &&
+         sorting.by_prefix == 0 && kind.dialect + sorting.lots.front().key == choice.treatment;
+}
+
+// False if it does not serve them all.
+bool ClientRoutes::choose_from(const Menu& menu, RowId row, SlotMask clients) {
+  for (const ClientForms::Choice& choice : menu.choices) {
+    effort::spend(3 + choice.end / 8);
+    const std::span<const std::uint32_t> asns{choice.asns, choice.end};
+    SlotMask allowed = clients & ~bank_.in_any_as(asns.first(choice.barred_end));
+    if (choice.is_private) allowed &= bank_.in_any_as(asns.subspan(choice.barred_end));
+    if (allowed == 0) continue;
+    if (!table_.sources[choice.source].is_eligible() || !serves(menu, choice, row, allowed))
+      return false;
+    if (choice.form == ClientForms::Id::none) continue;
+    shares_.push_back({allowed, menu.ids, choice.form, choice.source, menu.nlri});
+    clients &= ~allowed;
+    if (clients == 0) return true;
+  }
+  shares_.push_back({clients, menu.ids});
+  return menu.is_complete;
 }
 
 }  // namespace kestrel

@@ -20,7 +20,10 @@ void ClientWriter::announce(const ClientRoutes::Share& share, SlotMask clients, 
     end_route(stream);
   }
   open_ |= clients & -clients;
-  stream.form = share.form;
+  if (stream.nlri.empty()) {
+    stream.form = share.form;
+    share.tags != nullptr ? void(stream.tags = *share.tags) : stream.tags.columns.clear();
+  }
   share.nlri.empty() ? table_.prefixes.append_nlri(share.ids, stream.nlri)
                      : stream.nlri.append(share.nlri);
   stream.counters.prefixes += count_bits(share.ids.prefixes);
@@ -28,11 +31,12 @@ void ClientWriter::announce(const ClientRoutes::Share& share, SlotMask clients, 
 
 void ClientWriter::end_route(Stream& stream) {
   if (stream.nlri.empty()) return;
-  written_ -= stream.messages.bytes.size();
+  const std::size_t start = stream.messages.bytes.size();
   stream.counters.updates +=
       forms_.bytes_of(stream.form)
           .write(stream.nlri.bytes(), forms_[stream.form].room, stream.messages.bytes);
-  written_ += stream.messages.bytes.size();
+  stream.messages.note_tags(start, stream.tags);
+  written_ += stream.messages.bytes.size() - start;
   stream.nlri.clear();
 }
 

@@ -32,6 +32,7 @@ class ClientWriter {
     SlotMask clients = 0;
     bool adds = false;
     ClientForms::Id form = ClientForms::Id::none;
+    OwnTags tags;
     Buffer nlri;  // that is to go with that form
     SharedMessages messages;
     OutputCounters counters;

@@ -42,13 +42,14 @@ SlotMask with_other_values(const OwnCommunities& was, const OwnCommunities& is, 
 struct ExportComparison::Side {
   OfferId route = OfferId::none;
   const ExportProfile& profile;
-  TagColumns tags;
+  OwnTags tags;
 
   [[nodiscard]] OwnCommunity own(auto community, SlotMask those) const {
     const Tag value{community};
-    const auto found = std::ranges::find_if(
-        tags, [&](const TagColumn* column) { return column->values[lowest_bit(those)] == value; });
-    return {value, found == tags.end() ? nullptr : *found};
+    const auto found = std::ranges::find_if(tags.columns, [&](const TagColumn* column) {
+      return column->values[lowest_bit(those)] == value;
+    });
+    return {value, found == tags.columns.end() ? nullptr : *found};
   }
   // Leaves out those that all of the recipients have on both sides.
   [[nodiscard]] OwnCommunities in_question(std::span<const LargeCommunity> list, const Side& other,

@@ -31,21 +31,9 @@ PrefixMask ExportJudge::accepted(PrefixGroup places) {
 }
 
 ExportJudge::Outcome ExportJudge::judge_by_class(PrefixGroup places, Label label) {
-  const PrefixIndex& prefixes = table_.prefixes;
-  PrefixClass prefix_class{};
-  if (profile_->depends_on_prefix()) {
-    table_.unpack(offer_, unfiltered_, label);
-    prefix_class = keep_alike(places.prefixes, [&](unsigned place) {
-      return profile_->classify(prefixes.prefix(prefix_id(places.page, place)), unfiltered_);
-    });
-  }
-  const Encoding& encoding = encoding_for(prefix_class, label);
-  const std::size_t room = encoding.route.room();
-  const auto fits = [&](unsigned place) {
-    return room >= prefixes.encoded_size_of(prefix_id(places.page, place));
-  };
-  if (room == 0 || (room < largest_encoded_prefix && !keep_alike(places.prefixes, fits)))
-    return {places, label};
+  const Encoding& encoding =
+      encoding_for(narrow_to_class(table_, offer_, label, *profile_, places, unfiltered_), label);
+  if (!narrow_to_fit(table_, encoding.route.room(), places)) return {places, label};
   last_accepted_ = &encoding;
   if (!is_whole_ && !profile_->depends_on_prefix()) usual_ = &encoding.route;
   return {places, label, &encoding.route, encoding.label ? Label{} : label};

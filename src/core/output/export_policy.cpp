@@ -5,6 +5,7 @@
 #include "core/base/private_asn.hpp"
 #include "core/policy/business_rules.hpp"
 #include "core/policy/condition_marks.hpp"
+#include "core/policy/fingerprint.hpp"
 #include "core/wire/border_attributes.hpp"
 
 namespace kestrel {
@@ -89,32 +90,60 @@ void remove_controls(PackedAttributes stored, const ControlCommunities& controls
   });
 }
 
+auto dialect_of(const ExportProfile& of) {
+  return std::tuple{of.own_asn,
+                    of.local_as,
+                    of.cluster_id,
+                    of.relationship,
+                    of.remove_private_as,
+                    of.faces_internet,
+                    of.replaced_as,
+                    of.removes_meds,
+                    of.draining,
+                    of.forwards.ipv4,
+                    of.forwards.ipv6,
+                    of.asks_to_linger,
+                    of.four_byte_as,
+                    of.extended_next_hop,
+                    of.message_limit,
+                    of.forbidden_next_hop,
+                    encoded_size(of.next_hop.ipv4),
+                    encoded_size(of.next_hop.ipv6)};
+}
+
+void add_field(Fingerprint& hash, const auto& field) { hash.add(field); }
+void add_field(Fingerprint& hash, const Address& field) { hash.add_each(field.bytes()); }
+template <typename Field>
+void add_field(Fingerprint& hash, const std::optional<Field>& field) {
+  hash.add(field.has_value());
+  if (field) add_field(hash, *field);
+}
+
 }  // namespace
 
 bool ExportProfile::encodes_like(const ExportProfile& other) const {
-  const auto key = [](const ExportProfile& of) {
-    return std::tuple{of.own_asn,
-                      of.local_as,
-                      of.cluster_id,
-                      of.relationship,
-                      of.remove_private_as,
-                      of.faces_internet,
-                      of.replaced_as,
-                      of.removes_meds,
-                      of.draining,
-                      of.forwards.ipv4,
-                      of.forwards.ipv6,
-                      of.asks_to_linger,
-                      of.four_byte_as,
-                      of.extended_next_hop,
-                      of.message_limit,
-                      of.forbidden_next_hop,
-                      encoded_size(of.next_hop.ipv4),
-                      encoded_size(of.next_hop.ipv6),
-                      of.filter ? std::optional{of.filter->fingerprint()} : std::nullopt,
-                      of.roas.get()};
+  const auto rules_of = [](const ExportProfile& of) {
+    return std::pair{of.filter ? std::optional{of.filter->fingerprint()} : std::nullopt,
+                     of.roas.get()};
   };
-  return key(*this) == key(other) && are_equal(server, other.server);
+  return rules_of(*this) == rules_of(other) && dialect_of(*this) == dialect_of(other) &&
+         are_equal(server, other.server);
+}
+
+std::uint64_t ExportProfile::dialect() const {
+  Fingerprint hash;
+  std::apply([&](const auto&... fields) { (add_field(hash, fields), ...); }, dialect_of(*this));
+  return hash.value();
+}
+
+PrefixClass narrow_to_class(const Table& table, OfferId offer, Label label,
+                            const ExportProfile& profile, PrefixGroup& prefixes,
+                            Attributes& scratch) {
+  if (!profile.depends_on_prefix()) return {};
+  table.unpack(offer, scratch, label);
+  return keep_alike(prefixes.prefixes, [&](unsigned place) {
+    return profile.classify(table.prefixes.prefix(prefix_id(prefixes.page, place)), scratch);
+  });
 }
 
 std::optional<std::uint64_t> ExportProfile::classify(LabelParts label) const {

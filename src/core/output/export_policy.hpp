@@ -99,7 +99,21 @@ struct ExportProfile {
   // Whether any route gives both the same bytes, but for the value of the next hop. A route whose
   // next hop is one of the two is an exception; see Recipients::for_each_kind().
   [[nodiscard]] bool encodes_like(const ExportProfile& other) const;
+  // The same for profiles that encode alike but for their rules, under one server's policy.
+  [[nodiscard]] std::uint64_t dialect() const;
 };
+
+// Both narrow some prefixes to those that fare like the lowest. The first gives the class in which
+// the filter puts them, and the second says whether they fit in a message with so much room.
+PrefixClass narrow_to_class(const Table& table, OfferId offer, Label label,
+                            const ExportProfile& profile, PrefixGroup& prefixes,
+                            Attributes& scratch);
+inline bool narrow_to_fit(const Table& table, std::size_t room, PrefixGroup& prefixes) {
+  const auto fits = [&](unsigned place) {
+    return room >= table.prefixes.encoded_size_of(prefix_id(prefixes.page, place));
+  };
+  return room >= largest_encoded_prefix || (room != 0 && keep_alike(prefixes.prefixes, fits));
+}
 
 // An installed route as it leaves for one kind of neighbor. Audience has already said that it may.
 // It reuses its memory from one route to the next.

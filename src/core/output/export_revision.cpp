@@ -20,13 +20,14 @@ void ExportRevision::add(Outbox& outbox, unsigned position, std::optional<Export
   for (Group& group : groups_) {
     if (group.bank != bank.bank() || (group.recipients & bit(position)) == 0) continue;
     is_noted = group.generation == generation;
+    if (!before && group.before) group.recipients &= ~bit(position);  // there is no need to compare
     note_change(group, position, group.before ? &group.before->profile(position) : nullptr, after);
   }
   if (is_noted && before) return;
   Group& group = group_for(outbox, position, generation, before.has_value());
   group.recipients |= bit(position);
   if (!before) return;
-  after.server ? group.old_rules->add(position, *before) : group.before->add(position, *before);
+  group.before->add(position, *before);
   note_change(group, position, &*before, after);
 }
 
@@ -35,15 +36,12 @@ ExportRevision::Group& ExportRevision::group_for(Outbox& outbox, unsigned positi
   const Recipients& bank = outbox.recipients();
   const bool is_client = (bank.clients() & bit(position)) != 0;
   const auto found = std::ranges::find_if(groups_, [&](const Group& group) {
-    if (group.generation != generation || group.bank != bank.bank()) return false;
-    if (!has_old_policy) return !group.before && !group.old_rules;
-    return is_client ? group.old_rules && (group.old_rules->clients() & bit(position)) == 0
-                     : group.before != nullptr;
+    return group.generation == generation && group.bank == bank.bank() &&
+           group.has_clients == is_client && (group.before != nullptr) == has_old_policy;
   });
   if (found != groups_.end()) return *found;
-  Group& group = groups_.emplace_back(generation, bank.bank());
-  if (has_old_policy && is_client) group.old_rules = outbox.clients()->routes().make_rules();
-  if (has_old_policy && !is_client) group.before = std::make_shared<SharedRules>();
+  Group& group = groups_.emplace_back(generation, bank.bank(), is_client);
+  if (has_old_policy) group.before = std::make_shared<SharedRules>();
   return group;
 }
 
@@ -61,7 +59,7 @@ void ExportRevision::note_change(Group& group, unsigned position, const ExportPr
   (known == group.siftings.end() ? group.siftings.emplace_back(sieve) : *known).recipients |=
       bit(position);
   group.has_too_many_edits =
-      group.siftings.size() > (group.before ? most_sieves : most_sieves_for_clients);
+      group.siftings.size() > (group.has_clients ? most_sieves_for_clients : most_sieves);
   if (group.has_too_many_edits) group.siftings.clear();
 }
 
@@ -107,8 +105,7 @@ std::span<const ExportRevision::Finding> ExportRevision::follow(
   for (Group& group : groups_) {
     // What a recipient holds was made by the policy before the first change that it has missed.
     Finding& finding = findings_[group.bank];
-    const SlotMask recipients =
-        group.recipients & ~(group.before || group.old_rules ? finding.compared : 0);
+    const SlotMask recipients = group.recipients & ~(group.before ? finding.compared : 0);
     if (group.generation < *first || recipients == 0) continue;
     finding.compared |= recipients;
     finding.differing |= differing(decision, *banks[group.bank], group, recipients);
@@ -144,10 +141,10 @@ SlotMask ExportRevision::differing(const Decision& decision, Outbox& outbox, Gro
   const Holding holding = outbox.holdings()[decision.row];
   SlotMask in_question = recipients & ~holding.owed &
                          ((holding.holders & outbox.audience(decision.after)) | bank.clients());
-  if ((!group.before && !group.old_rules) || in_question == 0) return in_question;
+  if (!group.before || in_question == 0) return in_question;
   SlotMask found = 0;
   for (const auto& [sieve, sifted] : group.siftings) {
-    if ((sifted & in_question) == 0 || (decision.before != decision.after && group.before))
+    if ((sifted & in_question) == 0 || (decision.before != decision.after && !group.has_clients))
       continue;
     found |= compare(decision, outbox, group, sieve->affected_in(decision.row, rows_followed_),
                      sifted & in_question);
@@ -162,13 +159,14 @@ SlotMask ExportRevision::differing(const Decision& decision, Outbox& outbox, Gro
 SlotMask ExportRevision::compare(const Decision& decision, Outbox& outbox, Group& group,
                                  std::span<const PrefixGroup> ids, SlotMask recipients) {
   if (ids.empty()) return 0;
-  if (group.before && home_of(decision.before) != home_of(decision.after)) return recipients;
+  if (!group.has_clients && home_of(decision.before) != home_of(decision.after)) return recipients;
   SlotMask found = 0;
   for (auto& [those, part, count] :
-       group.before ? comparison_.run(outbox.recipients(), {decision.before, *group.before},
-                                      decision.after, ids, recipients, group.with_other_changes)
-                    : outbox.clients()->routes().differences_from(*group.old_rules, decision.row,
-                                                                  ids, recipients)) {
+       group.has_clients
+           ? outbox.clients()->routes().differences_from(*group.before, decision.row, ids,
+                                                         recipients, group.with_other_changes)
+           : comparison_.run(outbox.recipients(), {decision.before, *group.before}, decision.after,
+                             ids, recipients, group.with_other_changes)) {
     if (count == table_.rows.size_of(decision.row)) {
       found |= those;
     } else {

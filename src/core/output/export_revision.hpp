@@ -66,10 +66,10 @@ class ExportRevision {
   struct Group {
     Generation generation = 0;
     Bank bank = 0;
+    bool has_clients = false;  // of a route server, and then no others
     SlotMask recipients = 0;
     std::shared_ptr<SharedRules> before;
-    std::unique_ptr<ClientRules> old_rules;  // instead, for a route server's clients
-    SlotMask with_other_changes = 0;         // than to their rules
+    SlotMask with_other_changes = 0;  // than to their rules
     std::vector<Sifting> siftings;
     bool has_too_many_edits = false;  // for a sieve each
   };

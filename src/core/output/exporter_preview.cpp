@@ -19,12 +19,10 @@ std::expected<const Attributes*, std::string_view> Exporter::preview(Slot slot, 
   if ((bank.on_tail(label) & mask_of(slot)) != 0 && table_.offers[offer].is_tailed()) {
     return std::unexpected("the neighbor's AS is in the path");
   }
-  PrefixClass prefix_class{};
-  if (export_profile->depends_on_prefix()) {
-    Attributes unfiltered;
-    table_.unpack(offer, unfiltered, label);
-    prefix_class = export_profile->classify(table_.prefixes.prefix(id), unfiltered);
-  }
+  PrefixGroup ids = group_of(id);
+  Attributes unfiltered;
+  const PrefixClass prefix_class =
+      narrow_to_class(table_, offer, label, *export_profile, ids, unfiltered);
   const Verdict verdict =
       scratch.encode(table_, offer, family, *export_profile, prefix_class, label,
                      Steering{bank, table_.offers[offer]}.prepends_for(position_of(slot)));

@@ -108,13 +108,10 @@ void Recipients::index() {
   masks_.plain_external = masks_.all & ~(masks_.internal | masks_.clients | masks_.filtered);
 }
 
-SharedRules& Recipients::rules() const {
-  if (!rules_) [[unlikely]] {
-    rules_ = std::make_shared<SharedRules>();
-    for (const unsigned position : SetBits{masks_.all & ~masks_.clients})
-      rules_->add(position, recipients_[position].profile);
-  }
-  return *rules_;
+void Recipients::gather_rules() const {
+  rules_ = std::make_shared<SharedRules>();
+  for (const unsigned position : SetBits{masks_.all})
+    rules_->add(position, recipients_[position].profile);
 }
 
 void Recipients::add_to_audiences(unsigned position, const Entitlement& its) {

@@ -11,7 +11,6 @@
 
 namespace kestrel {
 
-class RoutePage;
 class SharedRules;
 
 struct OutputCounters {
@@ -61,10 +60,6 @@ class Recipients {
 
   // The business rules, the well-known communities and loop avoidance.
   [[nodiscard]] SlotMask audience(const Table& table, OfferId offer, Family family) const;
-  // Those who may be owed a route for the row. A route server's clients can have another than the
-  // installed one, so this may name too many of them.
-  [[nodiscard]] SlotMask audience(const Table& table, const RoutePage& page, std::uint8_t row,
-                                  Family family) const;
   // The first two of those tests alone.
   [[nodiscard]] SlotMask within_reach(Assessment assessment) const;
   // Why the recipient is not in that audience.
@@ -105,8 +100,12 @@ class Recipients {
            (among & ~*std::ranges::find_if(
                         kinds_, [=](SlotMask kind) { return (kind & among) != 0; })) != 0;
   }
-  // Those of all but a route server's clients. They are valid until a recipient changes.
-  [[nodiscard]] SharedRules& rules() const;
+  // They are valid until a recipient changes.
+  [[nodiscard]] SharedRules& rules() const {
+    if (!rules_) [[unlikely]]
+      gather_rules();
+    return *rules_;
+  }
   // Those whose own address is the route's next hop.
   [[nodiscard]] SlotMask at_next_hop(const Table& table, OfferId offer) const {
     return at_next_hop(table, table.offers[offer]);
@@ -146,6 +145,7 @@ class Recipients {
   };
 
   void index();
+  void gather_rules() const;
   void add_to_audiences(unsigned position, const Entitlement& its);
   [[nodiscard]] SlotMask kept_from_internal(const Table& table, Slot source) const;
   [[nodiscard]] SlotMask audience_among_clients(Offer offer, Family family) const;

@@ -270,8 +270,8 @@ void RouteWriter::spell_out(const News& news, const Catalog& catalog, const Entr
 void RouteWriter::spell_out(const News& news, std::span<const PrefixGroup> places,
                             SlotMask recipients) {
   const auto spell_out_for = [&](SlotMask those, const ExportProfile& profile,
-                                 const TagColumns& tags) {
-    updates_.expect_tags({tags.data(), tags.size()}, lowest_bit(those));
+                                 const OwnTags& tags) {
+    updates_.expect_tags(tags);
     spell_out_for_one_lot(news, places, those, profile);
   };
   const SlotMask refusing =

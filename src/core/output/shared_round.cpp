@@ -1,8 +1,32 @@
 #include "core/output/shared_round.hpp"
 
-#include "core/output/shared_rules.hpp"
-
 namespace kestrel {
+
+void SharedMessages::note_next_hops(std::size_t start, Family family, const UpdateTemplate& route) {
+  for (std::size_t message = start; message < bytes.size(); message = end_of(message))
+    next_hops[family].push_back(static_cast<std::uint32_t>(message + route.next_hop_offset()));
+}
+
+void SharedMessages::find_tags(std::size_t start, const OwnTags& own) {
+  for (std::size_t message = start; message < bytes.size(); message = end_of(message)) {
+    const std::uint8_t* const attributes = bytes.data() + message + empty_update_size;
+    for (Reader reader{{attributes, load_big_u16(attributes - 2)}}; !reader.empty();) {
+      const auto [flags, type, value] = read_attribute(reader);
+      if (type != AttributeType::communities && type != AttributeType::large_communities) continue;
+      for (const TagColumn* column : own.columns) {
+        const Tag& tag = column->values[own.position];
+        if (tag.is_large != (type == AttributeType::large_communities)) continue;
+        // From the end, where rules add them.
+        const std::size_t size = tag.bytes().size();
+        Bytes rest = value;
+        while (!rest.empty() && !starts_with(rest.last(size), tag.bytes()))
+          rest = rest.first(rest.size() - size);
+        if (!rest.empty())
+          tags.push_back({static_cast<std::size_t>(rest.last(size).data() - bytes.data()), column});
+      }
+    }
+  }
+}
 
 void SharedMessages::append(const SharedMessages& more) {
   const auto shift = static_cast<std::uint32_t>(bytes.size());

@@ -1,10 +1,8 @@
 #pragma once
 
-#include "core/output/recipients.hpp"
+#include "core/output/shared_rules.hpp"
 
 namespace kestrel {
-
-struct TagColumn;
 
 // Whole messages for several recipients, and the places where each gets a value of its own.
 struct SharedMessages {
@@ -13,6 +11,11 @@ struct SharedMessages {
     const TagColumn* column = nullptr;
   };
 
+  // Both are for the messages from `start` on, which must have the same attributes.
+  void note_next_hops(std::size_t start, Family family, const UpdateTemplate& route);
+  void note_tags(std::size_t start, const OwnTags& own) {
+    if (!own.empty()) find_tags(start, own);
+  }
   void append(const SharedMessages& more);
   // Appends those from `start` to `end`, as the recipient at `position` is to get them.
   void copy(std::size_t start, std::size_t end, const Recipients& bank, unsigned position,
@@ -22,6 +25,12 @@ struct SharedMessages {
   Buffer bytes;
   PerFamily<std::vector<std::uint32_t>> next_hops;  // where ours are
   std::vector<TagPlace> tags;
+
+ private:
+  [[nodiscard]] std::size_t end_of(std::size_t message) const {
+    return message + load_big_u16(bytes.bytes().data() + message + marker_size);
+  }
+  void find_tags(std::size_t start, const OwnTags& own);
 };
 
 // What one round has for many of a bank's recipients. Each message is stored once, with those that

@@ -66,6 +66,7 @@ void SharedRules::follow_budget(const Table& table) {
 
 void SharedRules::index() {
   tests_ = RuleTests{allowed_bytes_ / 2};
+  kinds_.resize(profiles_.size());
   std::size_t bytes_left = allowed_bytes_ / 2;
   const auto for_each_alike = [this](const std::vector<ExportProfile>& all, const auto& visit) {
     for (SlotMask left = members_, alike = 0; left != 0; left &= ~alike) {
@@ -79,6 +80,10 @@ void SharedRules::index() {
                  [&](SlotMask alike, const ExportProfile&) { dialects_.push_back({alike}); });
   boost::unordered_flat_map<std::uint64_t, std::uint32_t> places;
   for_each_alike(profiles_, [&](SlotMask kind, const ExportProfile& profile) {
+    const std::uint64_t dialect = profile.dialect();
+    const std::uint64_t key = dialect + (profile.filter ? profile.filter->fingerprint() + 1 : 0);
+    for (const unsigned position : SetBits{kind})
+      kinds_[position] = {kind, dialect, key, profile.roas != nullptr};
     if (!profile.filter) return;
     std::vector<Screen> screens = profile.filter->screens();
     // Without room, the filter counts as one rule that any route may meet.
@@ -102,12 +107,14 @@ void SharedRules::add_screen(const Screen& screen, SlotMask kind,
     screens_.push_back({.key = key.value(), .tags = std::vector<TagColumn>(screen.tags.size())});
   SharedScreen& shared = screens_[place->second];
   shared.members |= kind;
+  shared.needs_class = screen.needs_class;
   shared.checks.clear();
   bool is_exact = true;
   for (const auto* conditions : {&screen.on_prefix, &screen.on_path, &screen.on_other_attributes}) {
     for (const Condition* condition : *conditions) {
       if (is_told_by_the_table(*condition, profile.own_asn)) {
-        shared.checks.push_back({tests_.add(*condition, kind), condition->expected});
+        shared.checks.push_back(
+            {tests_.add(*condition, kind), condition->expected, conditions == &screen.on_prefix});
       } else {
         is_exact = false;
       }
@@ -156,6 +163,7 @@ SharedRules::Sorting SharedRules::sort(const Table& table, OfferId offer,
   follow_budget(table);
   tests_.run(table, offer, places, among);
   SlotMask refusing = 0;
+  SlotMask by_prefix = 0;
   passed_.clear();
   const auto try_screen = [&](std::uint32_t index) {
     const SharedScreen& screen = screens_[index];
@@ -164,6 +172,9 @@ SharedRules::Sorting SharedRules::sort(const Table& table, OfferId offer,
     if ((screen.members & among) == 0 || !std::ranges::all_of(screen.checks, may_hold)) return;
     if (screen.refusing != 0 && std::ranges::none_of(screen.checks, may_fail))
       refusing |= screen.refusing & among;
+    const auto may_part = [&](Check check) { return check.is_on_prefix && may_fail(check); };
+    if (screen.needs_class || std::ranges::any_of(screen.checks, may_part))
+      by_prefix |= screen.members;
     passed_.push_back(&screen);
   };
   effort::spend(3 + open_screens_.size() / 2);
@@ -184,7 +195,7 @@ SharedRules::Sorting SharedRules::sort(const Table& table, OfferId offer,
     divide(screen->members & among, screen->key);
     for (const TagColumn& column : screen->tags) tags_.push_back(&column);
   }
-  return {refusing, lots_, tags_};
+  return {refusing, by_prefix & among, lots_, tags_};
 }
 
 void SharedRules::divide(SlotMask members, std::uint64_t key) {

@@ -11,7 +11,13 @@ struct TagColumn {
   std::array<Tag, bank_size> values{};
 };
 
-using TagColumns = boost::container::small_vector<const TagColumn*, 4>;
+// The tags that a route may have got, when the policy of the recipient at `position` made it.
+struct OwnTags {
+  boost::container::small_vector<const TagColumn*, 4> columns;
+  unsigned position = 0;
+
+  [[nodiscard]] bool empty() const { return columns.empty(); }
+};
 
 // The export rules of a bank's recipients, tried for all at once.
 //
@@ -22,18 +28,26 @@ class SharedRules {
  public:
   struct Lot {
     SlotMask members = 0;
-    std::uint64_t key =
-        0;  // stands for the screens passed, also in another bank's rules. 0 if none
+    // Stands for the screens passed, also in another bank's rules. It is 0 if there are none.
+    std::uint64_t key = 0;
+  };
+  // Those who have one recipient's policy. Its keys hold in any bank.
+  struct Kind {
+    SlotMask members = 0;
+    std::uint64_t dialect = 0;
+    std::uint64_t key = 0;  // for that and the rules
+    bool uses_roas = false;
   };
   struct Sorting {
-    SlotMask refusing = 0;  // their rules refuse all of the prefixes, so no policy need run
+    SlotMask refusing = 0;   // their rules refuse all of the prefixes, so no policy need run
+    SlotMask by_prefix = 0;  // their rules may treat the prefixes differently
     std::span<const Lot> lots;
     std::span<const TagColumn* const> tags;  // that the route may get
 
-    [[nodiscard]] TagColumns tags_of(unsigned position) const {
-      TagColumns its;
+    [[nodiscard]] OwnTags tags_of(unsigned position) const {
+      OwnTags its{.position = position};
       for (const TagColumn* column : tags) {
-        if ((column->members & bit(position)) != 0) its.push_back(column);
+        if ((column->members & bit(position)) != 0) its.columns.push_back(column);
       }
       return its;
     }
@@ -49,6 +63,12 @@ class SharedRules {
     return lot.key == 0 ? without_rules_[position] : profiles_[position];
   }
 
+  const Kind& kind_of(const Table& table, unsigned position) {
+    if (dialects_.empty()) [[unlikely]]
+      follow_budget(table);
+    return kinds_[position];
+  }
+
   // Divides `among` for these prefixes of a route. No lot has some of `apart` and some others. It
   // is valid until the next call.
   Sorting sort(const Table& table, OfferId offer, std::span<const PrefixGroup> places,
@@ -58,10 +78,12 @@ class SharedRules {
   struct Check {
     RuleTests::Id test = 0;
     bool expected = true;
+    bool is_on_prefix = false;
   };
   struct SharedScreen {
     SlotMask members = 0;
     SlotMask refusing = 0;  // any route that surely passes
+    bool needs_class = false;
     std::uint64_t key = 0;
     boost::container::small_vector<Check, 2> checks;
     std::vector<TagColumn> tags;
@@ -83,6 +105,7 @@ class SharedRules {
   SlotMask members_ = 0;
   std::vector<ExportProfile> profiles_;  // by position
   std::vector<ExportProfile> without_rules_;
+  std::vector<Kind> kinds_;
   std::vector<Lot> dialects_;      // those who differ only in their rules. Empty until index()
   std::size_t allowed_bytes_ = 0;  // at the last index()
   RuleTests tests_{0};
@@ -104,7 +127,7 @@ SlotMask for_each_lot(const Table& table, const Recipients& bank, OfferId offer,
   const SlotMask apart = bank.at_next_hop(table, offer);
   if (!bank.have_different_rules(among)) {
     bank.for_each_kind(among, apart, [&](SlotMask those, const ExportProfile& profile) {
-      visit(those, profile, TagColumns{});
+      visit(those, profile, OwnTags{});
     });
     return 0;
   }

@@ -1,7 +1,5 @@
 #include "core/output/update_writer.hpp"
 
-#include "core/output/shared_rules.hpp"
-
 namespace kestrel {
 namespace {
 
@@ -58,34 +56,9 @@ void UpdateWriter::end_route() {
 
 void UpdateWriter::note_messages(Block& block, std::size_t start, const ExportedRoute& route) {
   written_ += block.bytes.size() - start;
-  for (std::size_t at = start;
-       (route.has_our_next_hop() || !tags_.empty()) && at < block.bytes.size();
-       at += load_big_u16(block.bytes.data() + at + marker_size)) {
-    if (route.has_our_next_hop())
-      block.next_hops[block.family].push_back(
-          static_cast<std::uint32_t>(at + route.message().next_hop_offset()));
-    if (!tags_.empty()) find_tags(block, at);
-  }
+  if (route.has_our_next_hop()) block.note_next_hops(start, block.family, route.message());
+  block.note_tags(start, tags_);
   if (block.bytes.size() >= bytes_in_a_block) hand_over(block);
-}
-
-void UpdateWriter::find_tags(Block& block, std::size_t message) {
-  const std::uint8_t* const attributes = block.bytes.data() + message + empty_update_size;
-  for (Reader reader{{attributes, load_big_u16(attributes - 2)}}; !reader.empty();) {
-    const auto [flags, type, value] = read_attribute(reader);
-    if (type != AttributeType::communities && type != AttributeType::large_communities) continue;
-    for (const TagColumn* column : tags_) {
-      const Tag& tag = column->values[tagged_for_];
-      if (tag.is_large != (type == AttributeType::large_communities)) continue;
-      // From the end, where rules add them.
-      for (Bytes rest = value; !rest.empty(); rest = rest.first(rest.size() - tag.bytes().size())) {
-        const Bytes last = rest.last(tag.bytes().size());
-        if (!starts_with(last, tag.bytes())) continue;
-        block.tags.push_back({static_cast<std::size_t>(last.data() - block.bytes.data()), column});
-        break;
-      }
-    }
-  }
 }
 
 void UpdateWriter::withdraw(PrefixGroup places, SlotMask recipients) {

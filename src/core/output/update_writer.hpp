@@ -14,12 +14,8 @@ class UpdateWriter {
                SharedRound& round)
       : table_{table}, recipients_{recipients}, names_{names}, round_{round} {}
 
-  // The routes that follow were made for the recipient at `position`, and may have these of its
-  // tags.
-  void expect_tags(std::span<const TagColumn* const> tags, unsigned position) {
-    tags_.assign(tags.begin(), tags.end());
-    tagged_for_ = position;
-  }
+  // For the routes that follow.
+  void expect_tags(const OwnTags& tags) { tags_ = tags; }
   // To recipients of one lot. The route must last until the next call, or end_route().
   void announce(const ExportJudge::Outcome& outcome, SlotMask recipients) {
     go_on_with(*outcome.route, outcome.to_add, outcome.places.page, recipients);
@@ -54,7 +50,6 @@ class UpdateWriter {
   }
   Block& block_for(SlotMask recipients, Family family, bool withdraws);
   void note_messages(Block& block, std::size_t start, const ExportedRoute& route);
-  void find_tags(Block& block, std::size_t message);
   [[nodiscard]] SlotMask sharers(SlotMask recipients, std::size_t bytes) const;
   void hand_over(Block& block);
 
@@ -65,8 +60,7 @@ class UpdateWriter {
   const ExportedRoute* route_ = nullptr;
   SlotMask route_recipients_ = 0;
   Label label_;
-  std::vector<const TagColumn*> tags_;
-  unsigned tagged_for_ = 0;
+  OwnTags tags_;
   Family family_ = Family::ipv4;
   Buffer nlri_;
   Buffer labels_;  // a padded copy of a page's

@@ -13,19 +13,6 @@ bool needs_rpki(const Condition& condition) {
                          : std::holds_alternative<match::RpkiState>(condition.test);
 }
 
-std::vector<std::uint32_t> asns_needed(const Condition& condition) {
-  const auto ranges_of = [](const auto& test) {
-    if constexpr (requires { test.asns; }) return test.asns.ranges();
-    return std::span<const NumberRange>{};
-  };
-  std::vector<std::uint32_t> asns;
-  for (const auto [first, last] : std::visit(ranges_of, condition.test)) {
-    if (first != last || !condition.expected) return {};
-    asns.push_back(first);
-  }
-  return asns;
-}
-
 // Finding each takes a pass over the filter.
 constexpr std::size_t most_tags_tried = 16;
 
@@ -130,7 +117,6 @@ std::vector<Screen> screens_of(const Rules& rules, FilterContext context) {
         identity.add(&condition - rule->conditions.data());
       } else if (condition.reads() == RoutePart::path) {
         screen.on_path.push_back(&condition);
-        if (screen.needs_one_of.empty()) screen.needs_one_of = asns_needed(condition);
       } else {
         screen.on_other_attributes.push_back(&condition);
       }

@@ -34,9 +34,8 @@ struct Screen {
   std::vector<const Condition*> on_prefix;  // each has a list
   std::vector<const Condition*> on_path;
   std::vector<const Condition*> on_other_attributes;
-  std::vector<std::uint32_t> needs_one_of;  // if any: a path without these ASes fails
-  bool needs_class = false;                 // it tells prefixes apart by more than those lists
-  bool refuses = false;                     // the filter refuses every route that passes it
+  bool needs_class = false;  // it tells prefixes apart by more than those lists
+  bool refuses = false;      // the filter refuses every route that passes it
   std::vector<Tag> tags;
   std::uint64_t identity_without_tags = 0;
 };

@@ -5,6 +5,7 @@
 
 #include "core/add_path/path_group.hpp"
 #include "core/handover/handover.hpp"
+#include "core/router/storage.hpp"
 #include "unit/router/busy_router.hpp"
 #include "unit/router/random_rules.hpp"
 
@@ -309,6 +310,29 @@ TEST_P(PathGroups, LeaveAStalledMemberBehindAndTakeItBack) {
   hub.expect_each_holds_its_due(routes);
   EXPECT_LT(hub.clients[3].announcements, routes + 100);
   EXPECT_EQ(hub.sender(3).apart().size(), 0);
+}
+
+// A record of the table takes 50 KB, so the memory left has room for neither ten nor five.
+TEST_P(PathGroups, KeepOneRecordForAllWhoStallInALargeChange) {
+  for (const bool is_withdrawn : {false, true}) {
+    Hub hub{GetParam(), std::vector<Rules>(12)};
+    const Attributes route{.path = {Asn{1000}}};
+    hub.announce(0, 0, routes, route);
+    hub.settle();
+    for (std::size_t at = 2; at < hub.clients.size(); ++at) hub.set_room(at, 0);
+    hub.announce(0, routes, 1, route);  // which fills their sockets
+    Budget& budget = Storage{hub.stage.router}.budget();
+    budget.settle(240 << 10, 1 << 20);
+    is_withdrawn ? hub.withdraw(0, 0, routes) : hub.announce(0, 0, routes, {.path = {Asn{1001}}});
+    hub.stage.advance(2s);
+    hub.read();
+    ASSERT_FALSE(HasFailure());
+    EXPECT_GE(hub.sender(11).apart().size(), routes);
+
+    budget.settle(SIZE_MAX, 0);
+    hub.settle();
+    hub.expect_each_holds_its_due(routes + 1);
+  }
 }
 
 TEST_P(PathGroups, TakeInALateCallerAndRepeatNothingToTheOthers) {

@@ -19,9 +19,13 @@ constexpr std::size_t providers = 2;
 
 Config with_customers(std::span<const Rules> rules, Relationship kind = Relationship::customer) {
   Config config = customers(providers + rules.size());
+  const bool is_server = kind == Relationship::route_server_client;
+  if (is_server) config.server = std::make_shared<const ServerPolicy>();
   for (std::size_t at = 0; NeighborConfig & neighbor : config.neighbors) {
-    neighbor.session.relationship = at < providers ? Relationship::provider : kind;
+    neighbor.session.relationship = at < providers && !is_server ? Relationship::provider : kind;
     if (neighbor.session.relationship == Relationship::internal) neighbor.session.asn = own_asn;
+    if (is_server && at < providers)
+      neighbor.next_hops = {numbered(at + 1, Family::ipv6).address()};
     if (at >= providers && !rules[at - providers].empty())
       neighbor.export_filter = make_filter(rules[at - providers], {own_asn, own_asn}).value();
     ++at;
@@ -73,6 +77,9 @@ class OwnRules : public testing::TestWithParam<Relationship> {
                                  std::span<const Buffer> tables) {
     for (std::size_t at = 0; at < rules.size(); ++at) {
       WatchedRouter alone{rules.subspan(at, 1), GetParam()};
+      // Even a lone client's rules are indexed, unless memory is lacking.
+      if (GetParam() == Relationship::route_server_client)
+        Storage{alone.stage.router}.budget().allow_scratch(0);
       for (std::size_t provider = 0; provider < tables.size(); ++provider)
         alone.stage.send(alone.lines[provider], tables[provider].bytes());
       alone.settle();
@@ -82,6 +89,7 @@ class OwnRules : public testing::TestWithParam<Relationship> {
 };
 
 TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
+  std::size_t routes = 0;
   // In seed 237, one customer's new tag sorts before a route's own large community, and its old one
   // after it. That must not make the route look changed for the others of its lot.
   for (const std::uint32_t seed :
@@ -101,6 +109,7 @@ TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
       router.stage.send(router.lines[provider], tables.at(provider).bytes());
     router.settle();
     expect_as_if_alone(router, rules, tables);
+    for (const WatchedRouter::Routes& its : router.held) routes += its.size();
 
     const auto reload = [&] {
       router.stage.router.reconfigure(
@@ -127,10 +136,12 @@ TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
     router.settle();
     expect_as_if_alone(router, rules, std::span{tables}.first(1));
   }
+  EXPECT_GT(routes, 10'000);
 }
 
 INSTANTIATE_TEST_SUITE_P(Neighbors, OwnRules,
-                         testing::Values(Relationship::customer, Relationship::internal));
+                         testing::Values(Relationship::customer, Relationship::internal,
+                                         Relationship::route_server_client));
 
 enum class Kind : std::uint8_t { none, path, prefix, community, tag };
 
@@ -196,6 +207,17 @@ TEST(ManyOwnRules, CostLittleMoreThanNone) {
     EXPECT_LT(reload, kind == Kind::tag ? 2 * plain_load : plain_load / 2);
     EXPECT_LT(failover, plain_failover * 7 / 4);
   }
+}
+
+TEST(ManyOwnRules, CostAServersClientsNoEncodingForEachTag) {
+  const auto steps_to_load = [](Kind kind) {
+    MeteredRouter router{with_customers(own_rules(kind, many), Relationship::route_server_client)};
+    router.announce(BusyRouter::preferred, 0, 20'000, 4);
+    const effort::Steps steps = router.steps_to_finish();
+    EXPECT_EQ(router.stage.router.neighbors().back()->advertised(), 20'000);
+    return steps;
+  };
+  EXPECT_LT(steps_to_load(Kind::tag), 4 * steps_to_load(Kind::none));
 }
 
 TEST(ManyOwnRules, LeaveNoBufferWithACustomerWhoseSocketTakesAll) {
