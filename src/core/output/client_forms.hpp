@@ -27,7 +27,7 @@ class ClientForms : private RowFollower {
     Id form = Id::none;
     Slot source = local_slot;
     bool is_private = false;
-    // Of `asns`: those that it must not go to, and then those that it may go to.
+    // Of `asns`: its path and those that it must not go to, and then those that it may go to.
     std::uint16_t barred_end = 0;
     std::uint16_t end = 0;
     const std::uint32_t* asns = nullptr;

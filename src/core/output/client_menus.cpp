@@ -81,12 +81,10 @@ inline bool ClientRoutes::serves(const Menu& menu, const ClientForms::Choice& ch
   SharedRules& rules = bank_.rules();
   const SharedRules::Kind kind = rules.kind_of(table_, lowest_bit(clients));
   if (kind.key == menu.kind && (clients & ~kind.members) == 0 && !kind.uses_roas) return true;
-  const OfferId offer = table_.offers.source_of(menu.installed) == choice.source
-                            ? menu.installed
-                            : table_.offer_of(choice.source, row);
-  const SharedRules::Sorting sorting = screen(rules, offer, menu.ids, clients);
-  return sorting.refusing == 0 && sorting.lots.size() == 1 && sorting.tags.empty() &&
-         sorting.by_prefix == 0 && kind.dialect + sorting.lots.front().key == choice.treatment;
+  std::optional sorting = rules.sort_by_path({choice.asns, choice.barred_end}, clients);
+  if (!sorting) sorting = screen(rules, offer_from(choice.source, row), menu.ids, clients);
+  return sorting->refusing == 0 && sorting->lots.size() == 1 && sorting->tags.empty() &&
+         sorting->by_prefix == 0 && kind.dialect + sorting->lots.front().key == choice.treatment;
 }
 
 // False if it does not serve them all.

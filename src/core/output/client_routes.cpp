@@ -205,10 +205,7 @@ Differences ClientRoutes::differences_from(SharedRules& before, RowId row,
       return;
     }
     if (!comparison_) comparison_ = std::make_unique<ExportComparison>(table_);
-    const OfferId installed = table_.rows[row].installed;
-    const OfferId offer = table_.offers.source_of(installed) == share.source
-                              ? installed
-                              : table_.offer_of(share.source, row);
+    const OfferId offer = offer_from(share.source, row);
     for (const Difference& difference :
          comparison_->run(bank_, {offer, before}, offer, {&ids, 1}, those, with_other_changes)) {
       for (const PrefixGroup some : difference.ids)

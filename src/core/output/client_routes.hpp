@@ -56,6 +56,10 @@ class ClientRoutes {
 
   void begin_row();
   OfferId offer_at(RowId row, std::size_t rank, PrefixId example);
+  [[nodiscard]] OfferId offer_from(Slot source, RowId row) const {
+    const OfferId installed = table_.rows[row].installed;
+    return table_.offers.source_of(installed) == source ? installed : table_.offer_of(source, row);
+  }
   void add_shares(SharedRules& rules, RowId row, Waiting next);
   // Divides some of the offer's audience by what they get, having narrowed `ids`, which lie in the
   // row, to prefixes for which that is the same. It is valid until the next call.

@@ -41,6 +41,12 @@ class RuleTests {
 
   // Tries the tests that any of `users` needs on the offer, with each of these prefixes.
   void run(const Table& table, OfferId offer, std::span<const PrefixGroup> places, SlotMask users);
+  // The same, if these ASes of a route's path show that it meets none of them. False otherwise.
+  bool run_on_path(std::span<const std::uint32_t> asns, SlotMask users);
+  // Those for whom that never succeeds.
+  [[nodiscard]] SlotMask reading_more_than_paths() const {
+    return reading_prefixes_ | reading_communities_ | needing_no_key_;
+  }
   // Those that hold for any of the prefixes.
   [[nodiscard]] std::span<const Id> met() const { return met_; }
   [[nodiscard]] bool may_give(Id id, bool result) const {
@@ -56,6 +62,7 @@ class RuleTests {
     std::uint64_t tried_at = 0;  // a value of `trial_`
     std::uint32_t hits = 0;
     bool is_on_prefix = false;
+    bool has_keys = true;
   };
   struct ListEntry {
     std::uint8_t shortest = 0;
@@ -65,6 +72,7 @@ class RuleTests {
   };
 
   void index(Id id);
+  void begin_route();
   void try_attributes(const Table& table, OfferId offer, Label label, SlotMask users);
   void try_prefix(const Prefix& prefix, SlotMask users);
   void note_hit(Id id) {
@@ -81,6 +89,7 @@ class RuleTests {
   std::size_t indexed_entries_ = 0;
   SlotMask reading_prefixes_ = 0;
   SlotMask reading_communities_ = 0;
+  SlotMask needing_no_key_ = 0;
 
   std::vector<Id> met_;
   std::uint64_t trial_ = 0;

@@ -162,6 +162,10 @@ SharedRules::Sorting SharedRules::sort(const Table& table, OfferId offer,
                                        SlotMask apart) {
   follow_budget(table);
   tests_.run(table, offer, places, among);
+  return sort_by_tests(among, apart);
+}
+
+SharedRules::Sorting SharedRules::sort_by_tests(SlotMask among, SlotMask apart) {
   SlotMask refusing = 0;
   SlotMask by_prefix = 0;
   passed_.clear();

@@ -73,6 +73,15 @@ class SharedRules {
   // is valid until the next call.
   Sorting sort(const Table& table, OfferId offer, std::span<const PrefixGroup> places,
                SlotMask among, SlotMask apart);
+  // The same without reading the route, if a list with all ASes of its path is enough. That needs
+  // a call of kind_of() first.
+  std::optional<Sorting> sort_by_path(std::span<const std::uint32_t> asns, SlotMask among) {
+    if (!tests_.run_on_path(asns, among)) return std::nullopt;
+    return sort_by_tests(among, 0);
+  }
+  [[nodiscard]] SlotMask reading_more_than_paths() const {
+    return tests_.reading_more_than_paths();
+  }
 
  private:
   struct Check {
@@ -100,6 +109,7 @@ class SharedRules {
                   boost::unordered_flat_map<std::uint64_t, std::uint32_t>& places);
   void index_tags(SharedScreen& screen);
   Consequences& consequences_of(RuleTests::Id test);
+  Sorting sort_by_tests(SlotMask among, SlotMask apart);
   void divide(SlotMask members, std::uint64_t key);
 
   SlotMask members_ = 0;
