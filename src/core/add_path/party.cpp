@@ -17,11 +17,12 @@ void Party::admit_if_alike(PathSender& sender) {
   senders_[position_of(sender.slot_)] = &sender;
 }
 
-void Party::fill() {
+void Party::fill(SharedRound& round) {
   const effort::Meter meter;
   leader_.send_urgent_news(meter, *this);
   for (const unsigned position : SetBits{members_}) senders_[position]->gate_.open_if_clear();
   leader_.send_additions(meter, *this);
+  if (leader_.is_end_of_rib_due()) round.move_for(position_of(leader_.slot_));
   leader_.send_end_of_rib();
 }
 
@@ -61,20 +62,6 @@ void Party::conclude(const Outcome& outcome, Queue queue) {
     senders_[position]->conclude(outcome, queue);
   }
   leader_.conclude(outcome, queue);
-}
-
-void Party::set_riders(SlotMask riders) {
-  if (riders == riders_) return;
-  leader_.writer_.finish();
-  const Recipient& leader = leader_.recipient();
-  for (const unsigned position : SetBits{std::exchange(riders_, riders)}) {
-    const Recipient& rider = senders_[position]->recipient();
-    rider.out->append(leader.out->bytes().subspan(copied_));
-    rider.counters->updates += leader.counters->updates - counted_.updates;
-    rider.counters->prefixes += leader.counters->prefixes - counted_.prefixes;
-  }
-  copied_ = leader.out->size();
-  counted_ = *leader.counters;
 }
 
 }  // namespace kestrel

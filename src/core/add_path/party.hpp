@@ -16,22 +16,23 @@ class Party final : public Riders {
   [[nodiscard]] SlotMask members() const { return members_; }
   PathSender& operator[](unsigned position) const { return *senders_[position]; }
 
-  // Appends one round of the leader's messages, and gives the others their share.
-  void fill();
+  // Appends one round of the leader's messages, of which the others get their share. Some may be
+  // in their bank's round.
+  void fill(SharedRound& round);
 
  private:
   void board(PrefixGroup& ids, Queue queue) override { set_riders(choose_riders(ids, queue)); }
   void conclude(const Outcome& outcome, Queue queue) override;
   void alight() override { set_riders(0); }
   SlotMask choose_riders(PrefixGroup& ids, Queue queue) const;
-  void set_riders(SlotMask riders);
+  void set_riders(SlotMask riders) {
+    leader_.addressees_ = mask_of(leader_.slot_) | (riders_ = riders);
+  }
 
   PathSender& leader_;
   std::array<PathSender*, bank_size> senders_{};
   SlotMask members_ = 0;
   SlotMask riders_ = 0;
-  std::size_t copied_ = 0;  // of the leader's bytes
-  OutputCounters counted_;
 };
 
 }  // namespace kestrel

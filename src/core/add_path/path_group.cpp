@@ -46,11 +46,10 @@ PathGroup::PathGroup(Table& table, Waits& waits, Ghosts& ghosts, const PathSende
     : table_{table},
       waits_{waits},
       models_bank_{bank_of(models_slot)},
-      model_{table, waits, ghosts, models_bank_, models_slot, 0},
+      model_{table, waits, ghosts, models_bank_, writer_, models_slot, 0},
       blanket_rules_{blanket_rules_of(founder.recipient().profile)} {
-  models_bank_.set(0, as_a_model(founder.recipient().profile, messages_.bytes, counters_));
+  models_bank_.set(0, as_a_model(founder.recipient().profile, models_buffer_, counters_));
   model_.due_.set_basis({founder.due_.basis().seed, founder.recipient().profile.next_hop});
-  model_.writer_.note_next_hops_in(messages_);
 }
 
 void PathGroup::for_each_member(const auto& visit) const {
@@ -221,7 +220,7 @@ void PathGroup::choose_model() {
   ExportProfile profile = has_majority ? *commonest : *vote(speak_alike);
   blanket_rules_ = blanket_rules_of(profile);
   if (!has_majority && blanket_rules_ == 0) profile = profile.without_rules();
-  models_bank_.set(0, as_a_model(std::move(profile), messages_.bytes, counters_));
+  models_bank_.set(0, as_a_model(std::move(profile), models_buffer_, counters_));
 }
 
 void PathGroup::index(Wing& wing) const {
@@ -317,7 +316,6 @@ void PathGroup::send_round(bool is_whole, const Sockets& sockets) {
   const bool may_add = model_.gate_.is_open();
   is_whole ? model_.send_urgent_news(meter, *this) : model_.send_lone_news(*this);
   if (is_whole && may_add) model_.send_additions(meter, *this);
-  model_.writer_.end_round();
   for (const Wing* wing : wings_) {
     if (wing->round.addressed() != 0) sockets.start_flushing(wing->bank.bank(), wing->round);
   }
@@ -379,19 +377,18 @@ void PathGroup::conclude(const Outcome& outcome, Queue queue) {
 }
 
 void PathGroup::alight() {
-  model_.writer_.finish();
-  if (messages_.bytes.empty()) return;
+  writer_.finish();
+  if (models_round_.addressed() == 0) return;
   effort::spend(size() / 8);
   for (Wing* wing : wings_) {
     if (wing->riders == 0) continue;
-    wing->round.add(messages_, wing->riders);
+    wing->round.add(models_round_.messages(), wing->riders);
     for (const unsigned position : SetBits{wing->riders}) {
       wing->bank[position].counters->updates += counters_.updates;
       wing->bank[position].counters->prefixes += counters_.prefixes;
     }
   }
-  model_.writer_.note_handed_over(messages_.bytes.size());
-  messages_.clear();
+  models_round_.end(keeps_buffers(table_));
   counters_ = {};
 }
 

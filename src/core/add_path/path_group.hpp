@@ -88,9 +88,11 @@ class PathGroup final : private Riders {
 
   const Table& table_;
   const Waits& waits_;
-  SharedMessages messages_;
-  OutputCounters counters_;  // of those
   Recipients models_bank_;
+  Buffer models_buffer_;  // it stays empty, since all goes into the round
+  SharedRound models_round_{models_bank_};
+  OutputCounters counters_;  // of that
+  UpdateWriter writer_{table_, models_bank_, models_round_, 1};
   PathSender model_;
   SharedRules models_rules_;
   std::uint64_t blanket_rules_;

@@ -6,7 +6,6 @@
 #include "core/add_path/path_group.hpp"
 #include "core/add_path/stranded_prefixes.hpp"
 #include "core/output/rounds.hpp"
-#include "core/output/route_writer.hpp"
 
 namespace kestrel {
 namespace {
@@ -57,14 +56,14 @@ Cells cells_for(std::span<const DuePath> due, const HeldPaths& held, const HeldP
 }  // namespace
 
 PathSender::PathSender(Table& table, Waits& waits, Ghosts& ghosts, const Recipients& bank,
-                       Slot slot, std::uint64_t seed)
+                       UpdateWriter& writer, Slot slot, std::uint64_t seed)
     : table_{table},
       waits_{waits},
       bank_{bank},
       slot_{slot},
       held_{table.budget, slot},
       due_{table, bank, position_of(slot), held_, ghosts, seed},
-      writer_{table.prefixes, bank, position_of(slot)} {}
+      writer_{writer} {}
 
 void PathSender::begin(bool owes_end_of_rib) {
   has_begun_ = true;
@@ -236,7 +235,7 @@ effort::Steps PathSender::most_steps() const {
 }
 
 bool PathSender::is_full(const effort::Meter& round, unsigned quarters) const {
-  return writer_.size() >= round_size(table_) / 4 * quarters ||
+  return writer_.written() - round_began_at_ >= round_size(table_) / 4 * quarters ||
          round.steps() >= most_steps() / 4 * quarters;
 }
 
@@ -268,6 +267,7 @@ void PathSender::send_lone_news(Riders& riders) {
 
 void PathSender::send_urgent_news(const effort::Meter& meter, Riders& riders) {
   needs_own_round_ = false;
+  round_began_at_ = writer_.written();
   if (rescued_pages_) rescue(*rescued_pages_, meter);
   serve(&PathSender::losses_, meter, riders);
   if (losses_.empty()) behind_since_ = never;
@@ -307,8 +307,8 @@ void PathSender::serve(Queue queue, const effort::Meter& meter, Riders& riders) 
 void PathSender::serve_lone(Queue queue, Riders& riders) {
   const PrefixQueue& lone = (this->*queue).lone();
   const effort::Meter meter;
-  const auto is_over = [&, start = writer_.size()] {
-    return writer_.size() >= start + round_size(table_) / 8 || meter.steps() >= most_steps() / 8;
+  const auto is_over = [&, start = writer_.written()] {
+    return writer_.written() >= start + round_size(table_) / 8 || meter.steps() >= most_steps() / 8;
   };
   for (bool has_room = true; has_room && !lone.empty();)
     has_room = serve(lone.front(), queue, riders, is_over);
@@ -484,10 +484,18 @@ void PathSender::drop_surplus(PrefixGroup ids, RowId row, std::span<const std::s
 void PathSender::put(PrefixGroup ids, std::size_t cell, const DuePath& path) {
   const Cell old = held_.at(first_of(ids), cell);
   if (old == path.cell) return;
-  for (const unsigned place : SetBits{ids.prefixes}) {
-    if (old.digest != path.cell.digest) writer_.announce(prefix_id(ids.page, place), cell, path);
-    held_.set(prefix_id(ids.page, place), cell, path.cell);
+  if (old.digest != path.cell.digest) {
+    const UpdateTemplate& message = path.route.message();
+    writer_.announce({path.cell.digest, family_of(path.offer), message.encoded(), path.route.room(),
+                      path.route.has_our_next_hop() ? message.next_hop_offset() : 0},
+                     ids, {}, addressees_, identifier(ids.page, cell));
   }
+  for (const unsigned place : SetBits{ids.prefixes})
+    held_.set(prefix_id(ids.page, place), cell, path.cell);
+}
+
+PathIdentifier PathSender::identifier(PageId page, std::size_t cell) const {
+  return recipient().profile.path_ids[table_.prefixes.family(page)] ? path_id_of(cell) : 0;
 }
 
 bool PathSender::has_stand_in(PrefixId id, RowId row, std::size_t cell, Reach least) const {
@@ -514,10 +522,13 @@ bool PathSender::await_successor(PrefixGroup ids, RowId row, std::size_t cell, P
 void PathSender::withdraw(PrefixGroup ids, std::size_t cell) {
   for (const unsigned place : SetBits{ids.prefixes}) {
     const PrefixId id = prefix_id(ids.page, place);
-    if (held_.at(id, cell).is_empty()) continue;
-    writer_.withdraw(id, cell);
-    held_.clear(id, cell);
+    if (held_.at(id, cell).is_empty()) {
+      ids.prefixes &= ~bit(place);
+    } else {
+      held_.clear(id, cell);
+    }
   }
+  writer_.withdraw(ids, addressees_, identifier(ids.page, cell));
 }
 
 std::size_t PathSender::backlog() const {

@@ -4,10 +4,11 @@
 #include <optional>
 #include <vector>
 
+#include "core/add_path/due_paths.hpp"
 #include "core/add_path/path_news.hpp"
-#include "core/add_path/path_writer.hpp"
 #include "core/add_path/riders.hpp"
 #include "core/add_path/swap_gate.hpp"
+#include "core/output/update_writer.hpp"
 #include "core/output/waits.hpp"
 #include "core/selection/route.hpp"
 
@@ -28,8 +29,8 @@ class PathSender {
     bool is_up_to_date = false;
   };
 
-  PathSender(Table& table, Waits& waits, Ghosts& ghosts, const Recipients& bank, Slot slot,
-             std::uint64_t seed);
+  PathSender(Table& table, Waits& waits, Ghosts& ghosts, const Recipients& bank,
+             UpdateWriter& writer, Slot slot, std::uint64_t seed);
 
   // Nothing is sent before this. Whatever the recipient holds already must be in held().
   void begin(bool owes_end_of_rib);
@@ -136,6 +137,7 @@ class PathSender {
   // Returns whether a dead path stays.
   bool await_successor(PrefixGroup ids, RowId row, std::size_t cell, Pace pace, bool is_needed);
   void withdraw(PrefixGroup ids, std::size_t cell);
+  [[nodiscard]] PathIdentifier identifier(PageId page, std::size_t cell) const;
   [[nodiscard]] const HeldPaths* models_record() const;
 
   const Table& table_;
@@ -144,8 +146,10 @@ class PathSender {
   Slot slot_;
   HeldPaths held_;
   mutable DuePaths due_;  // it keeps only scratch
-  PathWriter writer_;
-  std::size_t members_ = 0;  // if it is a model
+  UpdateWriter& writer_;
+  SlotMask addressees_ = mask_of(slot_);  // itself, and its riders in the bank
+  std::size_t round_began_at_ = 0;        // of what that has written
+  std::size_t members_ = 0;               // if it is a model
   std::uint64_t blanket_rules_ = 0;
   PathGroup* group_ = nullptr;
   PrefixSet apart_;

@@ -5,6 +5,7 @@
 
 #include "core/add_path/party.hpp"
 #include "core/add_path/path_group.hpp"
+#include "core/output/rounds.hpp"
 
 namespace kestrel {
 namespace {
@@ -31,7 +32,8 @@ PathSender& PathSenders::adopt(Slot slot) {
   }
   Outbox& outbox = *exporter_.outboxes()[bank_of(slot)];
   PathSender& sender = *(senders_[slot] = std::make_unique<PathSender>(
-                             table_, exporter_.waits(), ghosts_, outbox.recipients(), slot, seed_));
+                             table_, exporter_.waits(), ghosts_, outbox.recipients(),
+                             outbox.writer().updates(), slot, seed_));
   loners_.push_back(&sender);
   if (!outbox.is_newcomer(position_of(slot))) {
     copy_holdings(slot, sender);
@@ -224,13 +226,13 @@ Instant PathSenders::fill(const Sockets& sockets) {
   for (const auto& [slot, sender] : senders_) {
     if (sender->is_ready_to_resend()) sender->go_on_resending(pages_resent_in_a_round);
     while (sender->is_rescuing() && sender->can_fill() && meter.steps() < steps_for_all)
-      fill(slot, *sender, sockets.flush);
+      fill(slot, *sender, sockets);
   }
   const effort::Meter own_rounds;
   for (std::size_t count = 0; count < senders_.size() && own_rounds.steps() < steps_for_all;
        ++count) {
     const auto& [slot, sender] = *senders_.nth(next_to_fill_++ % senders_.size());
-    if (sender->can_fill()) fill(slot, *sender, sockets.flush);
+    if (sender->can_fill()) fill(slot, *sender, sockets);
   }
   Instant due = never;
   const effort::Meter shared_rounds;
@@ -246,15 +248,21 @@ Instant PathSenders::fill(const Sockets& sockets) {
   return due;
 }
 
-void PathSenders::fill(Slot slot, PathSender& leader, const std::function<void(Slot)>& flush) {
+void PathSenders::fill(Slot slot, PathSender& leader, const Sockets& sockets) {
   const Recipients& bank = exporter_.recipients(bank_of(slot));
   Party party{leader};
   for (auto other = senders_.lower_bound(slot_at(bank.bank(), 0));
        other != senders_.end() && bank_of(other->first) == bank.bank(); ++other)
     party.admit_if_alike(*other->second);
-  party.fill();
-  for (const unsigned position : SetBits{party.members() | mask_of(slot)}) {
-    if (!bank[position].out->empty()) flush(slot_at(bank.bank(), position));
+  SharedRound& round = exporter_.outboxes()[bank.bank()]->writer().round();
+  party.fill(round);
+  for (const unsigned position : SetBits{(party.members() | mask_of(slot)) & ~round.addressed()}) {
+    if (!bank[position].out->empty()) sockets.flush(slot_at(bank.bank(), position));
+  }
+  if (round.addressed() != 0) {
+    sockets.start_flushing(bank.bank(), round);
+    sockets.finish_flushing();
+    round.end(keeps_buffers(table_));
   }
   for (const unsigned position : SetBits{party.members()}) {
     if (!bank[position].out->empty()) party[position].need_own_round();

@@ -56,7 +56,7 @@ class PathSenders : private SideOutput, private TableObserver {
   void note(RowId row, PathNews news);
   void note(const PathNews& news);
   void pass_on_news();
-  void fill(Slot slot, PathSender& leader, const std::function<void(Slot)>& flush);
+  void fill(Slot slot, PathSender& leader, const Sockets& sockets);
 
   Table& table_;
   ChangeFeed& feed_;

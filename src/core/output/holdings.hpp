@@ -84,9 +84,17 @@ class Holdings {
   }
 
   // In prefixes.
-  [[nodiscard]] std::size_t count(unsigned position) const { return counts_[position]; }
+  [[nodiscard]] std::size_t count(unsigned position) const {
+    return counts_[position] + ((last_counted_ & bit(position)) != 0 ? last_count_ : 0);
+  }
+  // Many rows in turn are for the same recipients.
   void add_to_counts(SlotMask recipients, std::ptrdiff_t prefixes) {
-    for (const unsigned position : SetBits{recipients}) counts_[position] += prefixes;
+    if (recipients != last_counted_) {
+      for (const unsigned position : SetBits{last_counted_}) counts_[position] += last_count_;
+      last_counted_ = recipients;
+      last_count_ = 0;
+    }
+    last_count_ += prefixes;
   }
 
   void remove_recipient(unsigned position) {
@@ -98,6 +106,7 @@ class Holdings {
     refused_[position].reset();
     with_refusals_ &= ~bit(position);
     counts_[position] = 0;
+    last_counted_ &= ~bit(position);
   }
 
  private:
@@ -119,6 +128,8 @@ class Holdings {
   SlotMask with_refusals_ = 0;
   std::size_t open_for_each_ = SIZE_MAX;
   std::array<std::size_t, bank_size> counts_{};
+  SlotMask last_counted_ = 0;
+  std::ptrdiff_t last_count_ = 0;  // which `counts_` lacks
 };
 
 }  // namespace kestrel

@@ -99,6 +99,7 @@ void Recipients::index() {
     };
     add_to_audiences(position, Entitlement{profile});
     include_if(profile.filter != nullptr, masks_.filtered);
+    include_if(recipients_[position].takes_catalogs, masks_.taking_catalogs);
     include_if(profile.depends_on_prefix() || profile.reads_labels(), masks_.discerning);
     const auto kind = std::ranges::find_if(kinds_, [&](SlotMask members) {
       return recipients_[lowest_bit(members)].profile.encodes_like(profile);

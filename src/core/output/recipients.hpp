@@ -91,6 +91,7 @@ class Recipients {
   // External, no client, and without an export filter.
   [[nodiscard]] SlotMask plain_external() const { return masks_.plain_external; }
   [[nodiscard]] SlotMask collectors() const { return masks_.collectors; }
+  [[nodiscard]] SlotMask taking_catalogs() const { return masks_.taking_catalogs; }
   // Those whose export filters read prefixes or communities.
   [[nodiscard]] SlotMask discerning() const { return masks_.discerning; }
   // The recipients that can share an encoding.
@@ -135,6 +136,7 @@ class Recipients {
     SlotMask blackhole_takers = 0;
     SlotMask plain_external = 0;
     SlotMask discerning = 0;
+    SlotMask taking_catalogs = 0;
     PerFamily<SlotMask> families;
     PerFamily<SlotMask> without_transit;
     SlotMask clients = 0;

@@ -76,6 +76,7 @@ class RouteWriter {
   // About how many bytes have been made.
   [[nodiscard]] std::size_t written() const { return updates_.written() + bytes_by_name_; }
 
+  UpdateWriter& updates() { return updates_; }
   SharedRound& round() { return round_; }
   [[nodiscard]] const SharedRound& round() const { return round_; }
   CatalogWriter& records() { return records_; }
@@ -127,7 +128,7 @@ class RouteWriter {
   CatalogWriter records_{recipients_, round_};
   CatalogNames names_{table_, records_};
   SentPaths paths_{table_, recipients_, records_};
-  UpdateWriter updates_{table_, recipients_, names_, round_};
+  UpdateWriter updates_{table_, recipients_, round_};
   ExportJudge judge_{table_};
   std::array<Parcel, 8> parcels_;
   std::size_t opened_ = 0;  // since finish()

@@ -2,9 +2,9 @@
 
 namespace kestrel {
 
-void SharedMessages::note_next_hops(std::size_t start, Family family, const UpdateTemplate& route) {
+void SharedMessages::note_next_hops(std::size_t start, Family family, std::size_t offset) {
   for (std::size_t message = start; message < bytes.size(); message = end_of(message))
-    next_hops[family].push_back(static_cast<std::uint32_t>(message + route.next_hop_offset()));
+    next_hops[family].push_back(static_cast<std::uint32_t>(message + offset));
 }
 
 void SharedMessages::find_tags(std::size_t start, const OwnTags& own) {

@@ -12,7 +12,7 @@ struct SharedMessages {
   };
 
   // Both are for the messages from `start` on, which must have the same attributes.
-  void note_next_hops(std::size_t start, Family family, const UpdateTemplate& route);
+  void note_next_hops(std::size_t start, Family family, std::size_t offset);
   void note_tags(std::size_t start, const OwnTags& own) {
     if (!own.empty()) find_tags(start, own);
   }
@@ -42,6 +42,7 @@ class SharedRound {
   explicit SharedRound(const Recipients& bank) : bank_{bank} {}
 
   void add(const SharedMessages& messages, SlotMask recipients);
+  [[nodiscard]] const SharedMessages& messages() const { return messages_; }
   // Those who have any bytes in it, and how many.
   [[nodiscard]] SlotMask addressed() const { return addressed_; }
   [[nodiscard]] std::size_t size_for(unsigned position) const { return sizes_[position]; }

@@ -1,11 +1,14 @@
 #include "core/output/update_writer.hpp"
 
+#include "core/wire/path_ids.hpp"
+
 namespace kestrel {
 namespace {
 
 // Recipients count as full only by what they have been handed.
 constexpr std::size_t bytes_in_a_block = 8000;
-constexpr unsigned least_sharers = 8;
+// That nearly fills two messages.
+constexpr std::size_t most_open_bytes = 7800;
 
 }  // namespace
 
@@ -56,17 +59,68 @@ void UpdateWriter::end_route() {
 
 void UpdateWriter::note_messages(Block& block, std::size_t start, const ExportedRoute& route) {
   written_ += block.bytes.size() - start;
-  if (route.has_our_next_hop()) block.note_next_hops(start, block.family, route.message());
+  if (route.has_our_next_hop())
+    block.note_next_hops(start, block.family, route.message().next_hop_offset());
   block.note_tags(start, tags_);
   if (block.bytes.size() >= bytes_in_a_block) hand_over(block);
 }
 
-void UpdateWriter::withdraw(PrefixGroup places, SlotMask recipients) {
+inline void UpdateWriter::append(PrefixGroup places, PathIdentifier path, Buffer& nlri) {
+  written_ -= nlri.size();
+  if (path == 0) table_.prefixes.append_nlri(places, nlri);
+  for (const unsigned place : SetBits{path != 0 ? places.prefixes : 0}) {
+    nlri.u32(path);
+    table_.prefixes.append_nlri({places.page, bit(place)}, nlri);
+  }
+  written_ += nlri.size();
+}
+
+void UpdateWriter::announce(const Ready& route, PrefixGroup places, Bytes nlri, SlotMask recipients,
+                            PathIdentifier path) {
+  Open* open = nullptr;
+  for (Open& one : std::span{routes_}.first(std::min(routes_opened_, routes_.size()))) {
+    if (one.route.key == route.key && one.recipients == recipients) open = &one;
+  }
+  if (open == nullptr) {
+    open = &routes_[routes_opened_++ % routes_.size()];
+    write(*open);
+    const auto [lead, attributes] = route.bytes;
+    std::uint8_t* const copy = open->bytes.prepare(lead.size() + attributes.size());
+    put(attributes, put(lead, copy));
+    open->route = route;
+    open->route.bytes = {{copy, lead.size()}, {copy + lead.size(), attributes.size()}};
+    if (route.tags != nullptr) open->route.tags = &(open->tags = *route.tags);
+    open->recipients = recipients;
+  }
+  nlri.empty() ? append(places, path, open->nlri) : open->nlri.append(nlri);
+  written_ += nlri.size();
+  open->prefixes += count_bits(places.prefixes);
+  if (open->nlri.size() >= most_open_bytes) write(*open);
+}
+
+void UpdateWriter::write(Open& open) {
+  if (open.nlri.empty()) return;
+  const Ready& route = open.route;
+  const ExportProfile& profile = recipients_[lowest_bit(open.recipients)].profile;
+  Block& block = block_for(open.recipients, route.family, false);
+  const std::size_t start = block.bytes.size();
+  block.counters.updates +=
+      profile.path_ids[route.family]
+          ? announce_paths(route.bytes, profile.message_limit - route.room, open.nlri.bytes(),
+                           profile.message_limit, block.bytes)
+          : route.bytes.write(open.nlri.bytes(), route.room, block.bytes);
+  block.counters.prefixes += std::exchange(open.prefixes, 0);
+  written_ += block.bytes.size() - start - open.nlri.size();
+  open.nlri.clear();
+  if (route.our_next_hop != 0) block.note_next_hops(start, route.family, route.our_next_hop);
+  if (route.tags != nullptr) block.note_tags(start, *route.tags);
+  if (block.bytes.size() >= bytes_in_a_block) hand_over(block);
+}
+
+void UpdateWriter::withdraw(PrefixGroup places, SlotMask recipients, PathIdentifier path) {
   if (places.prefixes == 0 || recipients == 0) return;
   Block& block = block_for(recipients, table_.prefixes.family(places.page), true);
-  written_ -= block.bytes.size();
-  table_.prefixes.append_nlri(places, block.bytes);
-  written_ += block.bytes.size();
+  append(places, path, block.bytes);
   block.counters.prefixes += count_bits(places.prefixes);
   if (block.bytes.size() >= bytes_in_a_block) hand_over(block);
 }
@@ -85,11 +139,11 @@ UpdateWriter::Block& UpdateWriter::block_for(SlotMask recipients, Family family,
 }
 
 // Those whose copies are left to the threads that write. A few routes are not worth that among
-// records, and a client's withdrawals go ahead of its share of the round.
+// records.
 SlotMask UpdateWriter::sharers(SlotMask recipients, std::size_t bytes) const {
-  recipients &= ~recipients_.clients();
-  const SlotMask worthwhile = recipients & ~(bytes < bytes_in_a_block ? names_.takers() : 0);
-  return (count_bits(worthwhile) >= least_sharers ? worthwhile : 0) |
+  const SlotMask worthwhile =
+      recipients & ~(bytes < bytes_in_a_block ? recipients_.taking_catalogs() : 0);
+  return (count_bits(worthwhile) >= least_sharers_ ? worthwhile : 0) |
          (recipients & round_.addressed());
 }
 
@@ -97,8 +151,10 @@ void UpdateWriter::hand_over(Block& block) {
   if (block.bytes.empty()) return;
   if (block.withdraws) {
     withdrawals_.clear();
-    block.counters.updates =
-        encode_withdrawals({block.family, block.bytes.bytes()}, withdrawals_.bytes);
+    const Nlri nlri{block.family, block.bytes.bytes()};
+    block.counters.updates = recipients_[lowest_bit(block.recipients)].profile.path_ids[nlri.family]
+                                 ? withdraw_paths(nlri, withdrawals_.bytes)
+                                 : encode_withdrawals(nlri, withdrawals_.bytes);
   }
   const SharedMessages& messages = block.withdraws ? withdrawals_ : block;
   const SlotMask sharing = sharers(block.recipients, messages.bytes.size());
@@ -117,12 +173,16 @@ void UpdateWriter::hand_over(Block& block) {
 
 // Withdrawals go first, since a neighbor may limit its prefixes.
 void UpdateWriter::finish() {
-  const std::span open =
-      std::span{blocks_}.first(std::min(std::exchange(opened_, 0), blocks_.size()));
-  for (Block& block : open) {
+  const auto blocks = [this] {
+    return std::span{blocks_}.first(std::min(opened_, blocks_.size()));
+  };
+  for (Block& block : blocks()) {
     if (block.withdraws) hand_over(block);
   }
-  for (Block& block : open) hand_over(block);
+  const std::size_t count = std::min(std::exchange(routes_opened_, 0), routes_.size());
+  for (Open& open : std::span{routes_}.first(count)) write(open);
+  for (Block& block : blocks()) hand_over(block);
+  opened_ = 0;
 }
 
 }  // namespace kestrel

@@ -108,18 +108,16 @@ std::size_t Scheduler::send_round(Instant now, bool only_lone_changes) {
 
 // The host may write these while the next bank is filled.
 std::size_t Scheduler::send_shared(Bank bank, const SharedRound& round, Instant now) {
-  // A route server's clients need their own buffers for withdrawals.
   const SlotMask clients = parts_.rib.exporter().recipients(bank).clients();
-  const SlotMask keeping = keeps_buffers(parts_.rib.table()) ? clients : 0;
   const auto start_job = [&](SlotMask some) {
-    parts_.host.start_job([this, bank, some, keeping, &round, now](Buffer& scratch) {
+    parts_.host.start_job([this, bank, some, &round, now](Buffer& scratch) {
       for (const unsigned position : SetBits{some}) {
         Connection& connection = *roster_.at(slot_at(bank, position))->session().established();
         scratch.clear();
         scratch.append(connection.output().bytes());
         round.copy_for(position, scratch);
         connection.flush(scratch.bytes(), now);
-        if ((keeping & bit(position)) == 0) connection.release_buffer();
+        connection.release_buffer();
       }
     });
   };

@@ -48,10 +48,10 @@ void add_path_id(PathIdentifier id, Bytes prefixes, Buffer& out) {
   }
 }
 
-std::size_t announce_paths(const UpdateTemplate& route, Bytes paths, std::size_t message_limit,
-                           Buffer& out) {
-  return write_in_parts(paths, room_for_prefixes(route.size(), message_limit),
-                        [&](Bytes part) { return route.write(part, message_limit, out); });
+std::size_t announce_paths(EncodedRoute route, std::size_t size, Bytes paths,
+                           std::size_t message_limit, Buffer& out) {
+  return write_in_parts(paths, room_for_prefixes(size, message_limit),
+                        [&](Bytes part) { return route.write(part, message_limit - size, out); });
 }
 
 std::size_t withdraw_paths(Nlri paths, Buffer& out) {

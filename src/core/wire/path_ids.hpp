@@ -15,8 +15,9 @@ bool split_path_ids(Bytes paths, Buffer& prefixes, std::vector<PathIdentifier>& 
 void add_path_id(PathIdentifier id, Bytes prefixes, Buffer& out);
 
 // Both append messages for all the paths, and return how many. Each path must fit in one.
-std::size_t announce_paths(const UpdateTemplate& route, Bytes paths, std::size_t message_limit,
-                           Buffer& out);
+// `size` is that of a message without any.
+std::size_t announce_paths(EncodedRoute route, std::size_t size, Bytes paths,
+                           std::size_t message_limit, Buffer& out);
 std::size_t withdraw_paths(Nlri paths, Buffer& out);
 
 // That of an UPDATE's first multiprotocol attribute, or else IPv4. The body may be malformed.

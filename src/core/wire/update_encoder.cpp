@@ -95,16 +95,6 @@ std::size_t room_for_withdrawals() {
   return classic_message_limit - empty_update_size - mp_header_size - mp_family_size;
 }
 
-void UpdateTemplate::copy(const UpdateTemplate& other) {
-  attributes_.clear();
-  attributes_.append(other.attributes_.bytes());
-  mp_reach_lead_.clear();
-  mp_reach_lead_.append(other.mp_reach_lead_.bytes());
-  gap_ = other.gap_;
-  size_ = other.size_;
-  next_hop_offset_ = other.next_hop_offset_;
-}
-
 void UpdateTemplate::set(const Attributes& attributes, Family family, bool four_byte_as) {
   const bool classic = has_classic_next_hop(attributes, family);
   attributes_.clear();

@@ -22,7 +22,6 @@ struct EncodedRoute {
 class UpdateTemplate {
  public:
   void set(const Attributes& attributes, Family family, bool four_byte_as);
-  void copy(const UpdateTemplate& other);
 
   // The most by which a label makes a message longer.
   static constexpr std::size_t room_for_a_label = 4 + largest_label;

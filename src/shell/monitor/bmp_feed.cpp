@@ -225,7 +225,8 @@ bool Feed::try_announce(const UniformChoice& choice, Route offer, const Peer& pe
   }
   const std::size_t limit = std::max(peer.message_limit, least_limit);
   const Bytes nlri = nlri_of(group, id);
-  id ? announce_paths(template_, nlri, limit, updates_) : template_.write(nlri, limit, updates_);
+  id ? announce_paths(template_.encoded(), template_.size(), nlri, limit, updates_)
+     : template_.write(nlri, limit, updates_);
   return true;
 }
 
