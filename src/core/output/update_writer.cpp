@@ -139,12 +139,12 @@ UpdateWriter::Block& UpdateWriter::block_for(SlotMask recipients, Family family,
 }
 
 // Those whose copies are left to the threads that write. A few routes are not worth that among
-// records.
+// records. A route server has so many banks that even one client in each keeps the threads busy.
 SlotMask UpdateWriter::sharers(SlotMask recipients, std::size_t bytes) const {
   const SlotMask worthwhile =
       recipients & ~(bytes < bytes_in_a_block ? recipients_.taking_catalogs() : 0);
   return (count_bits(worthwhile) >= least_sharers_ ? worthwhile : 0) |
-         (recipients & round_.addressed());
+         (recipients & (round_.addressed() | recipients_.clients()));
 }
 
 void UpdateWriter::hand_over(Block& block) {

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/handover/digests.hpp"
 #include "core/router/storage.hpp"
 #include "unit/router/busy_router.hpp"
 #include "unit/router/random_rules.hpp"
@@ -66,6 +67,16 @@ struct WatchedRouter : BusyRouter {
     return repeats;
   }
 
+  // Of what each customer holds, for an upgrade.
+  [[nodiscard]] std::vector<std::uint64_t> digests() const {
+    const std::vector by_slot =
+        handover::export_digests(stage.router.rib(), handover::Counted::held_routes);
+    std::vector<std::uint64_t> found;
+    for (const auto& neighbor : stage.router.neighbors() | std::views::drop(providers))
+      found.push_back(by_slot[neighbor->slot()]);
+    return found;
+  }
+
   std::vector<Routes> held;
   UpdateDecoder decoder;
 };
@@ -75,6 +86,7 @@ class OwnRules : public testing::TestWithParam<Relationship> {
   // With a new router for each, so that it neither shares nor compares anything.
   static void expect_as_if_alone(const WatchedRouter& router, std::span<const Rules> rules,
                                  std::span<const Buffer> tables) {
+    const std::vector digests = router.digests();
     for (std::size_t at = 0; at < rules.size(); ++at) {
       WatchedRouter alone{rules.subspan(at, 1), GetParam()};
       // Even a lone client's rules are indexed, unless memory is lacking.
@@ -84,6 +96,7 @@ class OwnRules : public testing::TestWithParam<Relationship> {
         alone.stage.send(alone.lines[provider], tables[provider].bytes());
       alone.settle();
       ASSERT_TRUE(router.held[at] == alone.held.front()) << "customer " << at;
+      ASSERT_EQ(digests[at], alone.digests().front()) << "customer " << at;
     }
   }
 };
