@@ -11,7 +11,6 @@
 
 namespace kestrel {
 
-class RoutePage;
 class SharedRules;
 
 struct OutputCounters {
@@ -61,10 +60,6 @@ class Recipients {
 
   // The business rules, the well-known communities and loop avoidance.
   [[nodiscard]] SlotMask audience(const Table& table, OfferId offer, Family family) const;
-  // Those who may be owed a route for the row. A route server's clients can have another than the
-  // installed one, so this may name too many of them.
-  [[nodiscard]] SlotMask audience(const Table& table, const RoutePage& page, std::uint8_t row,
-                                  Family family) const;
   // The first two of those tests alone.
   [[nodiscard]] SlotMask within_reach(Assessment assessment) const;
   // Why the recipient is not in that audience.
@@ -96,6 +91,7 @@ class Recipients {
   // External, no client, and without an export filter.
   [[nodiscard]] SlotMask plain_external() const { return masks_.plain_external; }
   [[nodiscard]] SlotMask collectors() const { return masks_.collectors; }
+  [[nodiscard]] SlotMask taking_catalogs() const { return masks_.taking_catalogs; }
   // Those whose export filters read prefixes or communities.
   [[nodiscard]] SlotMask discerning() const { return masks_.discerning; }
   // The recipients that can share an encoding.
@@ -105,8 +101,12 @@ class Recipients {
            (among & ~*std::ranges::find_if(
                         kinds_, [=](SlotMask kind) { return (kind & among) != 0; })) != 0;
   }
-  // Those of all but a route server's clients. They are valid until a recipient changes.
-  [[nodiscard]] SharedRules& rules() const;
+  // They are valid until a recipient changes.
+  [[nodiscard]] SharedRules& rules() const {
+    if (!rules_) [[unlikely]]
+      gather_rules();
+    return *rules_;
+  }
   // Those whose own address is the route's next hop.
   [[nodiscard]] SlotMask at_next_hop(const Table& table, OfferId offer) const {
     return at_next_hop(table, table.offers[offer]);
@@ -136,6 +136,7 @@ class Recipients {
     SlotMask blackhole_takers = 0;
     SlotMask plain_external = 0;
     SlotMask discerning = 0;
+    SlotMask taking_catalogs = 0;
     PerFamily<SlotMask> families;
     PerFamily<SlotMask> without_transit;
     SlotMask clients = 0;
@@ -146,6 +147,7 @@ class Recipients {
   };
 
   void index();
+  void gather_rules() const;
   void add_to_audiences(unsigned position, const Entitlement& its);
   [[nodiscard]] SlotMask kept_from_internal(const Table& table, Slot source) const;
   [[nodiscard]] SlotMask audience_among_clients(Offer offer, Family family) const;
