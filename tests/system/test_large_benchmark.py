@@ -15,7 +15,7 @@ from harness.paths import REPOSITORY
     "reflector --clients 70 --rules prefix --ipv6 --steps export drop",
     "server --feeds 70 --rules filter --steps drop",
     "transit --feeds 3 --clients 70 --prefixes 20000 --steps drop return",
-    "transit --feeds 16 --clients 1 --prefixes 20000 --steps drop return import"],
+    "transit --feeds 36 --clients 1 --prefixes 20000 --steps drop return import"],
     ids=["transit", "reflector", "server", "feeds", "many feeds"])
 def test_every_receiver_has_the_right_routes(tmp_path: Path, options: str) -> None:
     figures = subprocess.check_output(

@@ -12,7 +12,7 @@ from harness.threads import threads_named
 from harness.waiting import wait_equal
 
 SIZE = 17_000
-EARLY = 8
+EARLY = 25
 
 
 def test_late_feeds_are_stored_whole_and_survive_an_upgrade(network: Network) -> None:

@@ -5,8 +5,8 @@
 namespace kestrel {
 namespace {
 
-// Narrower rows lie in half a cache line, and smaller tables in the cache.
-constexpr std::size_t least_offers_of_a_prefix = 7;
+// With narrower rows the intake's memory buys no time, and smaller tables lie in the cache.
+constexpr std::size_t least_offers_of_a_prefix = 24;
 constexpr std::size_t least_prefixes = 16 << 10;
 // A sender is refused for what its offers take in the rows, which must not come as a surprise.
 constexpr std::size_t least_spare_bytes = 64 << 20;

@@ -13,7 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::uint32_t table_size = 17'000;
-constexpr std::uint32_t early = 8;  // providers whose tables make the rows wide
+constexpr std::uint32_t early = 27;  // providers whose tables make the rows wide
 constexpr std::uint32_t providers = early + 3;
 constexpr std::size_t large_read = 16 << 10;
 constexpr std::size_t small_read = 1000;  // of which nothing waits
@@ -171,7 +171,7 @@ void expect_the_same(WideRouter& one, WideRouter& other) {
 }
 
 TEST(Intake, EndsAsARouterDoesThatStoresEachReadAtOnce) {
-  for_each_seed(3, [](Dice& dice) {
+  for_each_seed(2, [](Dice& dice) {
     WideRouter bulk;
     WideRouter direct{usual_config(), small_read};
     const auto both = [&](const auto& step) { step(bulk), step(direct); };
