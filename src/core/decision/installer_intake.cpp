@@ -5,8 +5,9 @@
 namespace kestrel {
 namespace {
 
-// With narrower rows the intake's memory buys no time, and smaller tables lie in the cache.
-constexpr std::size_t least_offers_of_a_prefix = 24;
+// With fewer tables the intake's memory buys no time, and smaller ones lie in the cache.
+constexpr std::size_t least_tables = 24;
+constexpr std::size_t least_offers_of_a_prefix = 7;  // so far
 constexpr std::size_t least_prefixes = 16 << 10;
 // A sender is refused for what its offers take in the rows, which must not come as a surprise.
 constexpr std::size_t least_spare_bytes = 64 << 20;
@@ -14,6 +15,15 @@ constexpr std::size_t least_spare_bytes = 64 << 20;
 constexpr std::size_t edits_ahead = 12;
 
 constexpr auto any_row = [](RowId /*row*/) { return true; };
+
+// One that is still arriving counts early.
+bool has_many_tables(const Table& table) {
+  const std::size_t least = table.prefixes.size() / 32;
+  std::size_t count = 0;
+  return std::ranges::any_of(table.sources, [&](const Source& source) {
+    return source.received >= least && ++count == least_tables;
+  });
+}
 
 }  // namespace
 
@@ -26,7 +36,7 @@ bool Installer::takes_bulk(Slot source) const {
   return prefixes >= least_prefixes && offered_prefixes_ >= least_offers_of_a_prefix * prefixes &&
          has_room_for_an_intake() && !table_.sources[source].takes_catalogs &&
          table_.sources[source].relationship != Relationship::route_server_client &&
-         !(sends_wave_ && sends_wave_(source));
+         !(sends_wave_ && sends_wave_(source)) && has_many_tables(table_);
 }
 
 // A prefix's first route does not wait, and neither does one that a catalog lists. A batch with a

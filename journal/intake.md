@@ -1,0 +1,86 @@
+# The intake, and import jobs
+
+**Problem.** A collector with 100 full feeds (90 million routes) took 33 to 35 s on one thread, and so did a router with 100 providers. The targets were 5 s and 20 s, and the estimated limit is 0.7 s.
+Half of the profile was in the rows. Each offer loaded its row's eight cache lines, searched them through the table of owners, shifted half of them, and now and then moved the row.
+
+FINAL
+
+## Why not a column for each feed
+
+The plan was to take a feed's routes out of the rows, since they are never exported. That was not built, for three reasons.
+
+- It helps only feeds, and the providers had the same profile.
+- The other half of the profile is finding prefixes, storing offers, decoding and the kernel. Columns alone would so have left about 17 s. The spike that matched eight threads had no sockets and no policy.
+- A feed's best route is installed, counted and shown. Commands, dumps, BMP, stale routes, revalidation, the housekeeper and upgrades would each have needed a second store.
+
+A cell for every slot in a wide row was dropped on paper. It takes 2,400 bytes a row if 500 customers have slots between the feeds.
+
+## The design
+
+Input that waits in the daemon is no different from input that waits in a socket. Two places now hold some, and no reader of the table knows of either.
+
+- **The intake** lists new offers by page, at 16 bytes each. A lap over the pages stores them, with one merge for each row. A lap takes 256 offers a page or 2 s, whichever comes first, and an idle router stores them at once.
+- **Import jobs** take 24 KB of one neighbor's UPDATEs. The writers' threads decode them, run the policy, hash the offers and find the prefixes, while the routing thread stores the intake.
+  A job changes nothing. It leaves withdrawals, faults and new prefixes to the routing thread, in their order. The bytes alone define the jobs, so the simulator runs them inline.
+
+Only a first table in plain UPDATEs waits, in reads of more than 1 KB, and only once 24 neighbors have each sent 3% of the table and a prefix has 7 offers on average. A prefix's first route never waits.
+Neither do the routes of a neighbor that has stale routes, ADD-PATH, catalogs, a limit on origins, or a prefix limit within reach, nor those of a route server's client. Nothing waits with less than 256 MiB to spare.
+A new policy, a new catalog and a graceful restart store the whole intake first. An upgrade waits for it.
+
+Jobs need a policy that asks nobody. So iBGP neighbors, a router with `[fib]`, and one that awaits its first RPKI records get only the intake.
+
+## What each change gained
+
+The machine was a virtual AMD EPYC with 32 cores and a load average of 100 to 700. Each row of the first table is one pair of runs **at the same time**, with one core for each router.
+The load is `transit --feeds 100 --clients 1 --collector` with the real table, and the cells are the router's CPU seconds.
+
+| change | before | after |
+| --- | --- | --- |
+| the intake | 33.4 | 27.6 |
+| Count by entry and not by row, load a row's owners in one pass, leave room for the tables that are arriving, and prefetch whole offers when their index grows | 29.5 | 26.8 |
+| everything, with the jobs on that one core (as providers) | 33.9 | 27.7 |
+
+The next rows are single runs in turn, with four cores for the router.
+
+| change | seconds | routing thread | all threads |
+| --- | --- | --- | --- |
+| jobs | 22.8 | 21.9 | 31.2 |
+| Note the family in the job, prefetch the intake's pages, sort by radix, and mark a row once | 20.4 | 18.4 | 26.6 |
+
+| also tried | result |
+| --- | --- |
+| The intake for any number of tables | With 10 providers, 2.9 s against 3.2 but 193 MiB against 175. With 20, 5.7 s for both, and 341 MiB against 318. Hence 24 tables |
+| The intake only from 24 offers a prefix on | 23.4 and 24.1 s for the collector, and 25.7 for the providers. Hence tables count while they arrive |
+| Huge pages for all that `malloc` maps (`glibc.malloc.hugetlb=1`) | 27.1 s against 30.2 before the jobs, and 20.8 against 21.9 with them. Not built |
+
+**Wrong guess.** The intake was to bring the rows from 51% of the time to 10%. Its first form brought them to about 33% of the old time. Appending to one of 14,000 lists is itself a miss, each lap looks up the owner of every old offer, and rows still moved once a lap.
+
+## What stands in the way
+
+The collector misses its target fourfold. The routing thread is busy for 90% of the time, and its profile is flat, so more threads for the same jobs would gain at most a tenth.
+
+| share of the routing thread | |
+| --- | --- |
+| storing the intake in rows | 19% |
+| the kernel, clearing 1.4 GB of fresh pages | 14% |
+| storing offers, and growing their index | 11% |
+| adding to the intake | 10% |
+| jobs that it takes itself | 8% |
+| decisions | 7% |
+| the allocator | 7% |
+| sockets, framing, output and the rest | 24% |
+
+Two further steps would each take about a fifth off. Jobs could merge a page's rows, if rows had an allocator that threads can share. And each source could have its own store of offers, which its job fills, and whose fresh pages that thread then clears.
+Five seconds would need both of those, and the columns too.
+
+## Three loads of output
+
+These were single runs, with three cores for the router and two for its neighbors. The sizes of the last two are those that rustbgpd publishes, but the table and the policy are ours, and its first figure is from 32 cores.
+
+| load | aim, s | e0211dd8, s | now, s (CPU) |
+| --- | --- | --- | --- |
+| `reflector --clients 1000 --stagger 30`, after the last call | 1 | 50 to 62 in an earlier study | 0.30 |
+| `reflector --feeds 1 --clients 1000 --share 0.111` | 0.16 | 1.63 | 0.73 (1.28) |
+| `server --feeds 700 --rules filter --share 1.48 --steps export` | 0.4 | 11.2 | RELOAD |
+
+The reflector sends 2.0 GB in 15.9 million UPDATEs, and its neighbors alone need 0.6 s of CPU time to read them.
