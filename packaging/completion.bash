@@ -13,6 +13,7 @@ _kestrelctl_words() {
         ((i + 1 < COMP_CWORD)) || return
         connection+=("${COMP_WORDS[@]:i++:2}")
         ;;
+      --lose) typed="show neighbor " ;; # so a neighbor's name follows
       -*) ;;
       *) typed+="${COMP_WORDS[i]} " ;;
     esac

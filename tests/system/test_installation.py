@@ -88,3 +88,5 @@ def test_completion_offers_commands_options_and_neighbors(network: Network) -> N
     assert offers(KESTRELCTL, "sh") == ["show"]
     assert offers(KESTRELCTL, "--json", "show", "neighbor") == ["neighbors", "neighbor"]
     assert offers(KESTRELCTL, "--socket", kestrel.socket, "show", "received", "") == ["north"]
+    assert offers(KESTRELCTL, "--socket", kestrel.socket, "plan", "--lose", "") == ["north"]
+    assert offers(KESTRELCTL, "doc") == ["doctor"]

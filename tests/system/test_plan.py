@@ -99,6 +99,46 @@ def test_a_plan_comes_true(network: Network, seed: int) -> None:
     kestrel.assert_never_reset(*speakers)
 
 
+@pytest.mark.parametrize("lost", range(len(RELATIONSHIPS)))
+def test_a_plan_for_a_lost_neighbor_comes_true(network: Network, lost: int) -> None:
+    chance = random.Random(lost)
+    kestrel = Kestrel(network)
+    speakers = [Speaker(network, 64501 + number if relationship else kestrel.asn)
+                .attach(kestrel, relationship) for number, relationship in enumerate(RELATIONSHIPS)]
+    # An aggregate and a default route rest on single neighbors' routes.
+    kestrel.neighbors[0]["default_route"] = "while-provider"
+    kestrel.neighbors[4]["import"] = "none"
+    kestrel.more_config = ('[[policy.none]]\nthen = "reject"\n[[originate]]\n'
+                           'prefixes = ["9.0.0.0/8"]\nwhile_learned = "9.0.0.0/8 le 24"')
+    start_with(kestrel, *speakers)
+    speakers[1].announce("9.1.0.0/16")
+    for number, speaker in enumerate(speakers):
+        speaker.announce(*map(tables.prefix, chance.sample(range(200), 60)), path=[64501 + number])
+        wait_equal(lambda: kestrel.neighbor(speaker)["received"], 60 + (number == 1))
+    before = observe(kestrel)
+    kestrel.host.write("kestrel.toml", "The files play no part.")
+    name = speakers[lost].address
+    plan = kestrel.query("plan", "--lose", name, "--all")
+    assert observe(kestrel) == before
+    kestrel.ctl("disable", name)
+    after = observe(kestrel)
+
+    old, new = before["installed"], after["installed"]
+    moves = {line["prefix"]: (line["from"], line["to"]) for line in plan if "prefix" in line}
+    assert moves == {prefix: (old.get(prefix), new.get(prefix)) for prefix in old | new
+                     if old.get(prefix) != new.get(prefix)}
+    assert (plan[-1]["gained"], plan[-1]["lost"], plan[-1]["moved"]) == compare(old, new)
+    for speaker in speakers:
+        told: Record = next((line for line in plan if line.get("name") == speaker.address), {})
+        assert told.get("takes_over", 0) == list(moves.values()).count((name, speaker.address))
+        for side in ("accepted", "advertised"):
+            key = f"{side} {speaker.address}"
+            counts = [told.get(f"{side}_{how}", 0) for how in ("gained", "lost", "changed")]
+            assert tuple(counts) == compare(before[key], after[key]), key
+    assert "no neighbor" in failure(kestrel, "plan", "--lose", "nobody")
+    assert "unexpected" in failure(kestrel, "plan", "--lose", name, "other.toml")
+
+
 def test_a_plan_names_the_sessions_that_would_fall(network: Network) -> None:
     kestrel = Kestrel(network)
     speakers = [Speaker(network, 64501 + number).attach(kestrel, "customer", name=name)

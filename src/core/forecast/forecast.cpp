@@ -98,8 +98,8 @@ void count_paths(std::span<const Attributes> before, std::span<const Attributes>
 }  // namespace
 
 Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate, OnMove on_move,
-                   std::shared_ptr<const RoaTable> roas, LiveRouteMap aggregates)
-    : router_{router}, settings_{router.settings()}, on_move_{std::move(on_move)} {
+                   std::shared_ptr<const RoaTable> roas, LiveRouteMap aggregates, std::string lost)
+    : router_{router}, settings_{router.settings()}, on_move_{std::move(on_move)}, lost_{std::move(lost)} {
   settings_.config = std::move(candidate);
   settings_.hide_specifics = [all = std::move(aggregates)](Slot, ExportProfile& profile) {
     hide_specifics(all, profile);
@@ -119,6 +119,8 @@ Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate
 std::vector<SessionFate> Forecast::fates() const {
   std::vector<SessionFate> fates = session_fates(router_, *settings_.config);
   for (SessionFate& fate : fates) {
+    if (fate.neighbor != nullptr && fate.name == lost_)
+      fate = {fate.name, SessionFate::Kind::closed, "supposed lost", fate.neighbor};
     if (!fate.successor) continue;
     const std::optional<std::uint64_t> limit = fate.successor->max_origins;
     const auto count = origin_counts_.find(fate.neighbor->slot());

@@ -40,7 +40,8 @@ class Forecast {
 
   Forecast(const Router& router, std::shared_ptr<const Config> candidate, OnMove on_move,
            std::shared_ptr<const RoaTable> roas = nullptr,  // if not the router's
-           LiveRouteMap aggregates = {});                   // that would hide their specifics
+           LiveRouteMap aggregates = {},                    // that would hide their specifics
+           std::string lost = {});                          // a neighbor that would fail
 
   // Call whenever the router has run since the last sample.
   void follow_sessions();
@@ -117,6 +118,7 @@ class Forecast {
   const Router& router_;
   RouterSettings settings_;
   OnMove on_move_;
+  std::string lost_;
   std::optional<Resolver> resolver_;
   std::vector<std::uint64_t> sessions_seen_;
   std::vector<SourceState> states_seen_;

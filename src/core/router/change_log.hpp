@@ -114,6 +114,8 @@ class ChangeLog {
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
 
  private:
+  friend class Churn;
+
   struct Run {
     PrefixMask prefixes = 0;
     PageId page : 20 = 0;

@@ -22,8 +22,9 @@ bool rests_only_on_its_parts(const Origination& table) {
 
 }  // namespace
 
-LearnedConditions::LearnedConditions(Selection selection, std::shared_ptr<const Config> config)
-    : selection_{selection}, config_{std::move(config)} {
+LearnedConditions::LearnedConditions(Selection selection, std::shared_ptr<const Config> config,
+                                     std::optional<Slot> without)
+    : selection_{selection}, config_{std::move(config)}, without_{without} {
   for (const Origination& table : config_->originations) {
     add_watch(Watch::Kind::in_favor, table.while_learned, table.prefixes);
     add_watch(Watch::Kind::against, table.unless_learned, table.prefixes);
@@ -154,7 +155,7 @@ auto LearnedConditions::fewest_marks(const Choice& choice, bool breaks_ties) con
   choice.for_each_offer([&](Route route) {
     if ((fewest && fewest->empty()) || route.is_own() || !route.is_accepted() ||
         !route.source().is_eligible() || route.assessment().is_from_feed ||
-        route.assessment().is_generated)
+        route.assessment().is_generated || route.neighbor_slot() == without_)
       return;
     Marks marks;
     for (auto rest = route.offer().attributes().large_communities(); !rest.empty();
@@ -229,10 +230,10 @@ bool LearnedConditions::has_specifics(const Prefix& aggregate) const {
 }
 
 LiveRouteMap routes_in_prospect(Selection selection, const std::shared_ptr<const Config>& config,
-                                const HostFindings& host) {
+                                const HostFindings& host, std::optional<Slot> without) {
   LiveRouteMap routes = host.routes;
   if (!LearnedConditions::are_needed(*config)) return routes;
-  const LearnedConditions conditions{selection, config};
+  const LearnedConditions conditions{selection, config, without};
   for (std::size_t table = 0; table < config->originations.size(); ++table) {
     if (conditions.holds(table) && !host.without_witness.contains(table))
       conditions.add_routes(table, routes);

@@ -11,7 +11,9 @@ namespace kestrel {
 // once, and from then on only the prefixes that change.
 class LearnedConditions final : public TableObserver {
  public:
-  LearnedConditions(Selection selection, std::shared_ptr<const Config> config);
+  // The routes of the neighbor in the slot `without` do not count.
+  LearnedConditions(Selection selection, std::shared_ptr<const Config> config,
+                    std::optional<Slot> without = {});
 
   static bool are_needed(const Config& config);
   // False if the configuration asks for other conditions, which need another object.
@@ -68,6 +70,7 @@ class LearnedConditions final : public TableObserver {
 
   Selection selection_;
   std::shared_ptr<const Config> config_;
+  std::optional<Slot> without_;
   std::vector<Watch> watches_;  // two for each table, and then the aggregates'
   std::map<Prefix, std::size_t> aggregates_;
   std::vector<Target> targets_;               // sorted
@@ -78,6 +81,6 @@ class LearnedConditions final : public TableObserver {
 
 // What the configuration's tables would announce, given the host and the table as they are.
 LiveRouteMap routes_in_prospect(Selection selection, const std::shared_ptr<const Config>& config,
-                                const HostFindings& host);
+                                const HostFindings& host, std::optional<Slot> without = {});
 
 }  // namespace kestrel

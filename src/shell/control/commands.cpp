@@ -1,5 +1,6 @@
 #include "shell/control/commands.hpp"
 
+#include "shell/control/commands/churn.hpp"
 #include "shell/control/commands/dumps.hpp"
 #include "shell/control/commands/explain.hpp"
 #include "shell/control/commands/history.hpp"
@@ -17,7 +18,7 @@ namespace kestrel::control {
 namespace {
 
 constexpr auto reading_verbs =
-    std::to_array<std::string_view>({"show", "explain", "history", "watch", "wait", "dump"});
+    std::to_array<std::string_view>({"show", "explain", "history", "watch", "wait", "dump", "doctor"});
 
 bool only_reads(std::string_view words) {
   return std::ranges::count(reading_verbs, words.substr(0, words.find(' '))) > 0;
@@ -49,6 +50,7 @@ Commands::Commands(EventLoop& loop, Router& router, DaemonHooks daemon)
   add("show unexported", on_router(show_unexported));
   add("show received", on_router(show_received));
   add("show advertised", on_router(show_advertised));
+  add("show churn", on_router(show_churn));
   add("explain", on_router(explain));
   add("history", on_router(history));
   add("watch", on_router(watch));

@@ -57,14 +57,14 @@ void receive(int socket, std::size_t size, std::string& bytes) {
   }
 }
 
+}  // namespace
+
 void write_all(int output, std::string_view bytes) {
   while (!bytes.empty()) {
     bytes.remove_prefix(
         checked(write(output, bytes.data(), bytes.size()), "cannot write the output"));
   }
 }
-
-}  // namespace
 
 void converse(const Command& command, int output) {
   converse(command, std::bind_front(write_all, output));

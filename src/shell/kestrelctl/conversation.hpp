@@ -30,5 +30,6 @@ class Refusal : public std::runtime_error {
 void converse(const Command& command, const std::function<void(std::string_view)>& take);
 // The same, to a descriptor.
 void converse(const Command& command, int output);
+void write_all(int output, std::string_view bytes);
 
 }  // namespace kestrel::ctl

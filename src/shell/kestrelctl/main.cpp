@@ -53,9 +53,28 @@ void prepare(Command& command) {
     throw std::runtime_error{"a dump is binary; send it to a file or a pipe"};
   }
   if (words[0] != "plan") return;
+  if (std::ranges::count(words, "--lose") != 0) return;
   for (std::string& word : std::span{words}.subspan(1)) {
     if (!word.starts_with('-')) word = std::filesystem::absolute(word);
   }
+}
+
+void complain(const std::exception& error) {
+  std::fprintf(stderr, "kestrelctl: %s\n", error.what());
+}
+
+// A healthy router's answer is empty.
+int consult_doctor(const Command& command) {
+  enum Status : std::uint8_t { healthy, has_findings, could_not_ask };
+  std::string findings;
+  try {
+    converse(command, [&](std::string_view part) { findings += part; });
+    write_all(STDOUT_FILENO, findings);
+  } catch (const std::exception& error) {
+    complain(error);
+    return could_not_ask;
+  }
+  return findings.empty() ? healthy : has_findings;
 }
 
 int run(int argc, char** argv) {
@@ -80,6 +99,7 @@ int run(int argc, char** argv) {
     fmt::print(command.words.empty() ? stderr : stdout, "{}", app.help());
     return command.words.empty() ? EXIT_FAILURE : EXIT_SUCCESS;
   }
+  if (command.words[0] == "doctor") return consult_doctor(command);
   prepare(command);
   converse(command, STDOUT_FILENO);
   return EXIT_SUCCESS;
@@ -92,7 +112,7 @@ int main(int argc, char** argv) {
   try {
     return kestrel::ctl::run(argc, argv);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "kestrelctl: %s\n", error.what());
+    kestrel::ctl::complain(error);
     return EXIT_FAILURE;
   }
 }

@@ -4,6 +4,7 @@
 
 #include "core/router/router.hpp"
 #include "shell/control/commands.hpp"
+#include "shell/control/doctor/doctor.hpp"
 #include "shell/control/socket/server.hpp"
 #include "shell/io/event_loop.hpp"
 #include "shell/io/expendable.hpp"
@@ -85,6 +86,7 @@ class Daemon {
   Listeners listeners_;
   Reloader reloader_;
   monitor::Monitors monitors_{loop_, router_, std::bind_front(&Daemon::metrics, this)};
+  control::Doctor doctor_;
   control::Commands commands_{loop_,
                               router_,
                               {.config_path = reloader_.path(),

@@ -4,6 +4,7 @@
 #include <random>
 #include <ranges>
 
+#include "core/router/churn.hpp"
 #include "sim/scripted_router.hpp"
 #include "unit/router/customers.hpp"
 
@@ -71,6 +72,29 @@ class RandomHistory {
     return gaps;
   }
 
+  // The counts are never too high, and are exact if the log has lacked no room.
+  void check_churn(bool is_complete) const {
+    const auto count = [&](std::size_t most) {
+      return Churn{rig_.router.change_log(), rig_.router.selection().prefixes(),
+                   [](const Event&) { return true; }, most};
+    };
+    std::map<Prefix, std::uint64_t> truth;
+    for (const auto& [number, changes] : truth_) truth[prefix_number(number)] = changes.size();
+    const Churn all = count(truth.size() + 1);
+    std::map<Prefix, std::uint64_t> found;
+    for (const auto& [prefix, changes] : all.prefixes()) {
+      EXPECT_TRUE(found.emplace(prefix, changes).second);
+      EXPECT_LE(changes, truth.at(prefix));
+    }
+    constexpr auto changes = &Churn::OfPrefix::changes;
+    EXPECT_TRUE(std::ranges::is_sorted(all.prefixes(), std::greater{}, changes));
+    EXPECT_TRUE(std::ranges::equal(count(5).prefixes(), all.prefixes() | std::views::take(5), {},
+                                   changes, changes));
+    if (!is_complete) return;
+    EXPECT_TRUE(found == truth);
+    EXPECT_EQ(all.neighbors().at(Address::ipv4(1)), rig_.router.change_count());
+  }
+
   [[nodiscard]] bool has_freed_ids() const {
     return rig_.router.selection().prefixes().size() < truth_.size();
   }
@@ -117,6 +141,16 @@ TEST(History, IsTrueAsFarAsItGoesAndAdmitsWhatItLacks) {
     }
     EXPECT_TRUE(has_freed_ids);
     EXPECT_EQ(gaps == 0, budget == 16 << 20);
+  }
+}
+
+TEST(History, GivesEachPrefixItsOwnChurnThoughIdsChangeHands) {
+  for (const std::size_t budget : {16 << 10, 16 << 20}) {
+    RandomHistory history{7, budget};
+    for (unsigned step = 1; step <= 1000; ++step) {
+      history.act();
+      if (step % 50 == 0) history.check_churn(budget == 16 << 20);
+    }
   }
 }
 

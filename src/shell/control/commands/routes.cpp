@@ -100,9 +100,9 @@ std::string offer_fields(const Router& router, const Choice& choice, Route offer
 }
 
 // Different rules may have rejected the prefixes of one offer.
-void list_rejected(Listing& listing, const Router& router, const ShownRoute& shown, Route offer,
+void list_rejected(RoutePrinter& printer, const Router& router, const ShownRoute& shown, Route offer,
                    PrefixGroup group, std::string& out, std::string_view more_fields = {}) {
-  const PrefixIndex& prefixes = listing.selection.prefixes();
+  const PrefixIndex& prefixes = router.selection().prefixes();
   const auto prefix_at = [&](unsigned place) {
     return prefixes.prefix(prefix_id(group.page, place));
   };
@@ -110,35 +110,27 @@ void list_rejected(Listing& listing, const Router& router, const ShownRoute& sho
     PrefixMask alike = rest;
     keep_alike(alike, [&](unsigned place) {
       const Prefix prefix = prefix_at(place);
-      return std::pair{router.import_profile(offer.slot()).classify(prefix, listing.attributes),
-                       is_rpki_invalid(router, listing.attributes, prefix)};
+      return std::pair{router.import_profile(offer.slot()).classify(prefix, shown.attributes),
+                       is_rpki_invalid(router, shown.attributes, prefix)};
     });
     rest &= ~alike;
     const DecidingRule rule =
-        deciding_rule(router, offer, listing.attributes, prefix_at(lowest_bit(alike)));
+        deciding_rule(router, offer, shown.attributes, prefix_at(lowest_bit(alike)));
     const std::string reason = why_rejected(offer, rule);
-    listing.printer.set_route(shown);
-    listing.printer.annotate(
+    printer.set_route(shown);
+    printer.annotate(
         fmt::format(R"({},"accepted":false,"reason":{}{})", more_fields,
                     to_json("rejected: " + reason), rejection_fields(router, offer, rule)),
         "  (rejected) " + to_text(reason));
-    print_offer(listing.printer, router, offer, {group.page, alike}, out);
+    print_offer(printer, router, offer, {group.page, alike}, out);
   }
 }
 
 void list_received(Listing& listing, const Router& router, const UniformChoice& choice, Route offer,
                    std::string& out) {
   choice.unpack_received(offer, listing.attributes);
-  if (!listing.filter.matches(offer, listing.attributes)) return;
-  ShownRoute route = shown_offer(offer, listing.attributes);
-  route.preference = listing.attributes.local_pref;
-  listing.printer.set_route(route);
-  if (!offer.is_accepted()) {
-    list_rejected(listing, router, route, offer, choice.group(), out);
-    return;
-  }
-  listing.printer.annotate(R"(,"accepted":true)", "");
-  print_offer(listing.printer, router, offer, choice.group(), out);
+  if (listing.filter.matches(offer, listing.attributes))
+    print_received(listing.printer, router, offer, listing.attributes, choice.group(), out);
 }
 
 // A neighbor does not miss a route that it has sent itself.
@@ -180,6 +172,19 @@ ShownRoute shown_offer(Route offer, const Attributes& attributes) {
   return {attributes, &offer.source().address, offer.assessment().preference};
 }
 
+void print_received(RoutePrinter& printer, const Router& router, Route offer,
+                    const Attributes& attributes, PrefixGroup group, std::string& out) {
+  ShownRoute route = shown_offer(offer, attributes);
+  route.preference = attributes.local_pref;
+  if (!offer.is_accepted()) {
+    list_rejected(printer, router, route, offer, group, out);
+    return;
+  }
+  printer.set_route(route);
+  printer.annotate(R"(,"accepted":true)", "");
+  print_offer(printer, router, offer, group, out);
+}
+
 Answer show_routes(const Router& router, std::weak_ptr<Ages::Stamps>& stamps, Request& request) {
   const auto list = [&router, ages = Ages{stamps}](Listing& listing, const UniformChoice& choice,
                                                    std::string& out) mutable {
@@ -206,7 +211,7 @@ Answer show_offers(const Router& router, std::weak_ptr<Ages::Stamps>& stamps, Re
       const ShownRoute shown = shown_offer(offer, listing.attributes);
       const std::string fields = offer_fields(router, choice, offer);
       if (!offer.is_accepted()) {
-        list_rejected(listing, router, shown, offer, choice.group(), out, fields);
+        list_rejected(listing.printer, router, shown, offer, choice.group(), out, fields);
         return;
       }
       const bool is_best = offer == choice.installed();

@@ -21,10 +21,8 @@ const char* state_of(const Neighbor& neighbor) {
 
 // Nothing is tried on an unnumbered link that does not exist, so its session has no error.
 std::string last_error_of(const Neighbor& neighbor) {
-  const std::string& link = neighbor.config().session.interface;
-  const bool is_absent = !link.empty() && !neighbor.is_established() &&
-                         if_nametoindex(link.c_str()) == 0 && errno == ENODEV;
-  return is_absent ? "this host has no interface " + link : neighbor.session().last_error();
+  if (!lacks_its_interface(neighbor)) return neighbor.session().last_error();
+  return "this host has no interface " + neighbor.config().session.interface;
 }
 
 Record codes_of(LinkFaults faults) {
@@ -141,6 +139,12 @@ Answer describe_neighbors(const Router& router, bool has_details, bool json) {
 }
 
 }  // namespace
+
+bool lacks_its_interface(const Neighbor& neighbor) {
+  const std::string& link = neighbor.config().session.interface;
+  return !link.empty() && !neighbor.is_established() && if_nametoindex(link.c_str()) == 0 &&
+         errno == ENODEV;
+}
 
 Answer show_summary(const Router& router, const ChangeTracker& tracker, const DaemonHooks& daemon,
                     Request& request) {

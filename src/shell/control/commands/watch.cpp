@@ -1,5 +1,6 @@
 #include "shell/control/commands/watch.hpp"
 
+#include "shell/control/commands/offer_news.hpp"
 #include "shell/control/commands/route_filter.hpp"
 #include "shell/control/commands/routes.hpp"
 #include "shell/control/text/record.hpp"
@@ -24,7 +25,8 @@ class Watcher : private monitor::Subscriber {
       : Subscriber{router, request.wake},
         router_{router},
         json_{request.json},
-        wants_routes_{!request.take_flag("--sessions")},
+        wants_offers_{request.take_flag("--offers")},
+        wants_routes_{!wants_offers_ && !request.take_flag("--sessions")},
         printer_{json_},
         session_news_{json_ ? "{\"event\":\"watching\"}\n" : "Watching. Ctrl-C ends it.\n"} {
     if (const auto word = request.take_option("--within")) within_ = prefix_in(*word);
@@ -39,6 +41,10 @@ class Watcher : private monitor::Subscriber {
     while (!changed_.empty()) {
       if (out.size() >= bytes_in_a_slice) return now;
       tell_routes(changed_.take(), now, out);
+    }
+    while (!offers_.empty()) {
+      if (out.size() >= bytes_in_a_slice) return now;
+      offers_.tell_next(printer_, lead("offer", now), lead("offer_withdrawn", now), out);
     }
     caught_up();
     return never;
@@ -56,14 +62,32 @@ class Watcher : private monitor::Subscriber {
   }
   void route_changed(const RouteChange& change) override {
     if (!wants_routes_) return;
-    const PrefixMask wanted =
-        prefixes_within(within_, router_.selection().prefixes(), change.group);
-    if (wanted == 0) return;
-    mark(changed_, {change.group.page, wanted});
+    const PrefixGroup wanted = wanted_of(change.group);
+    if (wanted.prefixes == 0) return;
+    mark(changed_, wanted);
     if (has_fallen_behind() && !changed_.empty()) changed_ = {};  // a stalled client lingers
     have_news();
   }
-  [[nodiscard]] PrefixMask unreported(PageId page) const override { return changed_.in_page(page); }
+  [[nodiscard]] bool follows_offers() const override { return wants_offers_; }
+  void offer_changed(const OfferChange& change) override {
+    if (change.source == local_slot || change.before == change.after) return;
+    const PrefixGroup wanted = wanted_of(change.group);
+    if (wanted.prefixes == 0) return;
+    has_fallen_behind() ? offers_.clear() : mark(offers_.of(change.source), wanted);
+    have_news();
+  }
+  [[nodiscard]] PrefixMask unreported(PageId page) const override {
+    return changed_.in_page(page) | offers_.in_page(page);
+  }
+
+  [[nodiscard]] PrefixGroup wanted_of(PrefixGroup group) const {
+    return {group.page, prefixes_within(within_, router_.selection().prefixes(), group)};
+  }
+
+  [[nodiscard]] std::string lead(std::string_view event, Instant now) const {
+    return json_ ? fmt::format(R"("event":"{}","time_ns":{},)", event, unix_ns(now))
+                 : fmt::format("{} {:{}} ", time_of_day(now), event, wants_offers_ ? 15 : 9);
+  }
 
   void note_session(const Neighbor& neighbor, std::string_view event, const std::string& reason) {
     if (session_news_.size() > most_session_news) {
@@ -78,7 +102,7 @@ class Watcher : private monitor::Subscriber {
                            {"name", config.name},
                            {"address", to_string(config.session.address)},
                            {"reason", reason}})
-              : fmt::format("{} {:9} {}{}{}\n", time_of_day(now), event, to_text(config.name),
+              : fmt::format("{}{}{}{}\n", lead(event, now), to_text(config.name),
                             reason.empty() ? "" : ": ", to_text(reason));
     have_news();
   }
@@ -87,9 +111,7 @@ class Watcher : private monitor::Subscriber {
     const Selection selection = router_.selection();
     selection.for_each_uniform(group, [&](const UniformChoice& choice) {
       const auto route = choice.installed();
-      const char* event = route ? "route" : "withdrawn";
-      printer_.set_lead(json_ ? fmt::format(R"("event":"{}","time_ns":{},)", event, unix_ns(now))
-                              : fmt::format("{} {:9} ", time_of_day(now), event));
+      printer_.set_lead(lead(route ? "route" : "withdrawn", now));
       if (route) {
         choice.unpack(*route, attributes_);
         printer_.set_route(shown_offer(*route, attributes_));
@@ -102,12 +124,14 @@ class Watcher : private monitor::Subscriber {
 
   const Router& router_;
   bool json_;
+  bool wants_offers_;
   bool wants_routes_;
   std::optional<Prefix> within_;
   RoutePrinter printer_;
   Attributes attributes_;
   std::string session_news_;
   monitor::ChangedPrefixes changed_;
+  OfferNews offers_{router_};
 };
 
 }  // namespace

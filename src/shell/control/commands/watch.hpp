@@ -4,7 +4,7 @@
 
 namespace kestrel::control {
 
-// Reports sessions and installed routes as they change, until the client leaves.
+// Reports sessions, and installed routes or offers, as they change, until the client leaves.
 Answer watch(Router& router, Request& request);
 
 }  // namespace kestrel::control

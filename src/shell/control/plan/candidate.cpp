@@ -84,7 +84,7 @@ std::filesystem::path spelled_like(const std::filesystem::path& own,
 
 }  // namespace
 
-std::shared_ptr<const Candidate> CandidateReader::read(const std::filesystem::path& path,
+std::shared_ptr<const Candidate> CandidateReader::read(const std::optional<std::filesystem::path>& path,
                                                        std::shared_ptr<const Config> running,
                                                        const LiveRouteMap& from_host) {
   if (!last_.expired()) {
@@ -94,24 +94,27 @@ std::shared_ptr<const Candidate> CandidateReader::read(const std::filesystem::pa
   if (!run_if_memory_allows([&] { candidate->host.routes = from_host; }))
     throw CommandError{"there is not enough memory for a plan"};
   const auto load = [candidate, path, own = daemon_.config_path, running = std::move(running)] {
-    if (auto loaded = load_config(spelled_like(own, path), {}, running.get())) {
+    if (!path) {
+      candidate->config = running;
+    } else if (auto loaded = load_config(spelled_like(own, *path), {}, running.get())) {
       keep_emptied_client_lists(*running, *loaded);
       candidate->config = std::make_shared<const Config>(std::move(*loaded));
-      try {
-        compare_origination(*running, *candidate);
-      } catch (const std::system_error& error) {
-        candidate->config = nullptr;
-        candidate->error = error.what();
-      }
     } else {
       candidate->error = loaded.error();
+      return;
+    }
+    try {
+      compare_origination(*running, *candidate);
+    } catch (const std::system_error& error) {
+      candidate->config = nullptr;
+      candidate->error = error.what();
     }
   };
   const auto result = std::make_shared<Candidate>();
   last_ = result;
   job_.emplace(loop_, load, [this, candidate, result, path](FileJob::Outcome outcome) {
-    *result = outcome ? std::move(*candidate) : Candidate{.error = describe(outcome.error(), path)};
-    result->is_read = !result->config || !result->config->rpki_file;
+    *result = outcome ? std::move(*candidate) : Candidate{.error = describe(outcome.error(), path.value_or("the plan"))};
+    result->is_read = !path || !result->config || !result->config->rpki_file;
     if (!result->is_read) try_rpki_file(result);
   });
   return result;

@@ -29,8 +29,9 @@ class CandidateReader {
  public:
   CandidateReader(EventLoop& loop, const DaemonHooks& daemon) : loop_{loop}, daemon_{daemon} {}
 
-  // Throws CommandError while the last one is in use.
-  std::shared_ptr<const Candidate> read(const std::filesystem::path& path,
+  // Without a path, the candidate is the running configuration. Throws CommandError while the last
+  // one is in use.
+  std::shared_ptr<const Candidate> read(const std::optional<std::filesystem::path>& path,
                                         std::shared_ptr<const Config> running,
                                         const LiveRouteMap& from_host);
 

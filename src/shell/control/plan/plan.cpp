@@ -3,6 +3,7 @@
 #include "core/forecast/forecast.hpp"
 #include "core/router/hidden_specifics.hpp"
 #include "core/router/learned_conditions.hpp"
+#include "shell/control/commands/arguments.hpp"
 #include "shell/control/plan/unknowns.hpp"
 #include "shell/control/text/record.hpp"
 #include "shell/io/memory.hpp"
@@ -15,12 +16,13 @@ constexpr std::size_t routes_shown = 20;
 class Plan {
  public:
   Plan(const Router& router, const DaemonHooks& daemon, std::shared_ptr<const Candidate> candidate,
-       bool json, bool shows_all)
+       std::optional<NeighborRef> lost, bool json, bool shows_all)
       : router_{router},
         selection_{router.selection()},
         daemon_{daemon},
         running_{router.settings().config},
         candidate_{std::move(candidate)},
+        lost_{std::move(lost)},
         json_{json},
         shows_all_{shows_all} {}
 
@@ -44,17 +46,30 @@ class Plan {
     out += std::exchange(moves_, {});
     if (!has_more) out += json_ ? conclusion_as_json() : conclusion_as_text();
     is_told_ = !has_more;
-    return now;
+    return is_told_ && lost_ ? finished : now;
   }
 
  private:
   void begin_forecast() {
     const auto judge = [&] {
-      conditional_ = routes_in_prospect(selection_, candidate_->config, candidate_->host);
+      conditional_ = routes_in_prospect(selection_, candidate_->config, candidate_->host, lost_slot());
     };
     if (!run_if_memory_allows(judge)) throw CommandError{"there is not enough memory for a plan"};
     forecast_.emplace(router_, candidate_->config, std::bind_front(&Plan::move, this),
-                      candidate_->roas, aggregates_among(conditional_));
+                      candidate_->roas, aggregates_among(conditional_),
+                      lost_ ? (*lost_)->config().name : "");
+  }
+
+  [[nodiscard]] std::optional<Slot> lost_slot() const {
+    return lost_.transform([](const NeighborRef& neighbor) { return neighbor->slot(); });
+  }
+
+  [[nodiscard]] PerFamily<bool> provided_families() const {
+    std::vector<Source> sources;
+    for (Slot slot = 0; const Source& source : selection_.sources()) {
+      if (source.neighbor_slot(slot++) != lost_slot()) sources.push_back(source);
+    }
+    return Originator::provided_families(sources);
   }
 
   bool step() {
@@ -86,8 +101,8 @@ class Plan {
     } else if (const auto live = conditional_.find(route.prefix); live != conditional_.end()) {
       Originator::pack_own(live->second.attributes, words, is_default);
     } else if (is_default) {
-      const PerFamily<bool> provided = Originator::provided_families(selection_.sources());
-      Originator::pack_default(*candidate_->config, provided[route.prefix.family()], words);
+      const bool has_provider = provided_families()[route.prefix.family()];
+      Originator::pack_default(*candidate_->config, has_provider, words);
     }
     forecast_->add({{&route.prefix, 1}, 1, selection_.find(route.prefix), words});
   }
@@ -117,6 +132,11 @@ class Plan {
   }
 
   void move(const Prefix& prefix, std::optional<Slot> from, std::optional<Slot> to) {
+    if (from && to) {
+      const Slot taker = selection_.sources()[*to].neighbor_slot(*to);
+      taken_.resize(std::max<std::size_t>(taken_.size(), taker + 1));
+      ++taken_[taker];
+    }
     if (++move_count_ > routes_shown && !shows_all_) return;
     const char* if_installed = to ? "moved" : "lost";
     const char* change = from ? if_installed : "gained";
@@ -130,6 +150,12 @@ class Plan {
                                   to ? to_text(name_of(to)) : "no route");
   }
 
+  // How many of the lost neighbor's routes would be replaced by this one's.
+  [[nodiscard]] std::size_t taken_by(const Neighbor* neighbor) const {
+    if (!lost_ || neighbor == nullptr || neighbor->slot() >= taken_.size()) return 0;
+    return taken_[neighbor->slot()];
+  }
+
   // Only the neighbors for which something changes.
   [[nodiscard]] std::vector<Record> neighbor_records() const {
     constexpr std::array kinds{"kept", "reset", "closed", "added", "removed"};
@@ -137,7 +163,8 @@ class Plan {
     for (const SessionFate& fate : forecast_->fates()) {
       const auto [in, out] = forecast_->tally(fate);
       const std::size_t changes = in.gained + in.lost + out.gained + out.lost + out.changed;
-      if (fate.kind == SessionFate::Kind::kept && changes == 0) continue;
+      const std::size_t taken = taken_by(fate.neighbor);
+      if (fate.kind == SessionFate::Kind::kept && changes + taken == 0) continue;
       records.push_back({{"kind", "neighbor"},
                          {"name", fate.name},
                          {"session", kinds.at(std::to_underlying(fate.kind))},
@@ -147,6 +174,7 @@ class Plan {
                          {"advertised_gained", out.gained},
                          {"advertised_lost", out.lost},
                          {"advertised_changed", out.changed}});
+      if (lost_) records.back()["takes_over"] = taken;
     }
     return records;
   }
@@ -174,6 +202,12 @@ class Plan {
   [[nodiscard]] std::vector<std::string> unknowns() const {
     std::vector<std::string> all = unknowns_outside(*running_, *candidate_->config);
     std::ranges::copy(forecast_->unknowns(), std::back_inserter(all));
+    const auto may_have_a_backup = [&](const auto& neighbor) {
+      return neighbor->is_established() && neighbor->slot() != lost_slot();
+    };
+    if (lost_ && forecast_->routes().lost > 0 &&
+        std::ranges::any_of(router_.neighbors(), may_have_a_backup))
+      all.emplace_back("the backups that neighbors offer only once their route through us is gone");
     const KernelTable* kernel = router_.kernel();
     if (kernel != nullptr &&
         kernel->would_refuse_others(router_.roster().wanted_under(*candidate_->config)))
@@ -221,6 +255,10 @@ class Plan {
     }
     text += fmt::format("Installed routes: {} gained, {} lost, {} moved to another neighbor.\n",
                         routes.gained, routes.lost, routes.changed);
+    for (const auto& neighbor : router_.neighbors()) {
+      if (const std::size_t taken = taken_by(neighbor.get()); taken > 0)
+        text += fmt::format("{} would take over {}.\n", to_text(neighbor->config().name), taken);
+    }
     text += in_kernel;
     if (records.empty()) return text;
     return text + '\n' +
@@ -241,6 +279,7 @@ class Plan {
   const DaemonHooks& daemon_;
   std::shared_ptr<const Config> running_;
   std::shared_ptr<const Candidate> candidate_;
+  std::optional<NeighborRef> lost_;
   bool json_;
   bool shows_all_;
   std::optional<Forecast> forecast_;
@@ -248,6 +287,7 @@ class Plan {
   PageId next_page_ = 0;
   std::string moves_;
   std::size_t move_count_ = 0;
+  std::vector<std::size_t> taken_;  // moved routes, by the slot of their new neighbor
   LiveRouteMap conditional_;  // what [[originate]] would make of the present routes
   bool is_told_ = false;
 };
@@ -257,13 +297,19 @@ class Plan {
 Answer plan(const Router& router, const DaemonHooks& daemon, CandidateReader& reader,
             Request& request) {
   const bool shows_all = request.take_flag("--all");
-  const std::filesystem::path path = request.at_end() ? daemon.config_path : request.take("FILE");
+  std::optional<NeighborRef> lost;
+  std::optional<std::filesystem::path> path;
+  if (const auto name = request.take_option("--lose")) {
+    lost.emplace(router, neighbor_in(router, *name));
+  } else {
+    path = request.at_end() ? daemon.config_path : request.take("FILE");
+  }
   request.expect_end();
   auto candidate =
       reader.read(path, router.settings().config, router.originator().live().from_host());
   return std::bind_front(
       &Plan::advance,
-      std::make_unique<Plan>(router, daemon, std::move(candidate), request.json, shows_all));
+      std::make_unique<Plan>(router, daemon, std::move(candidate), std::move(lost), request.json, shows_all));
 }
 
 }  // namespace kestrel::control

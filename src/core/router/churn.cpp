@@ -1,0 +1,92 @@
+#include "core/router/churn.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+namespace kestrel {
+
+Churn::Churn(const ChangeLog& log, const PrefixIndex& prefixes, const Filter& counts,
+             std::size_t most)
+    : most_{most} {
+  std::vector<bool> is_counted;  // by event
+  std::vector<bool> frees_ids;
+  for (const Event& event : log.events_) {
+    frees_ids.push_back(event.cause == Cause::ids_freed);
+    is_counted.push_back(!frees_ids.back() && counts(event));
+    if (!is_counted.back()) continue;
+    total_ += event.prefix_count;
+    if (event.neighbor) neighbors_[*event.neighbor] += event.prefix_count;
+  }
+  for (const ChangeLog::Run& run : log.runs_)
+    page_count_ = std::max<PageId>(page_count_, run.page + run.more_pages + 1);
+
+  // An id that is freed may go to another prefix, so its count is set aside by name.
+  std::map<Prefix, std::uint64_t> freed;
+  auto name = log.names_.begin();
+  for (const ChangeLog::Run& run : log.runs_) {
+    const EventId event = run.event - log.first_event_;
+    if (!is_counted[event] && !frees_ids[event]) continue;
+    for (; frees_ids[event] && name != log.names_.end() && name->event - log.first_event_ <= event;
+         ++name) {
+      if (const std::uint64_t changes = take(name->id)) freed[name->prefix] += changes;
+    }
+    for (PageId page = run.page; page <= PageId{run.page} + run.more_pages; ++page)
+      frees_ids[event] ? clear({page, run.prefixes}) : add({page, run.prefixes});
+  }
+
+  for (const auto& [prefix, changes] : freed) {
+    const PrefixId id = prefixes.find(prefix);
+    rank(prefix, changes + (id == PrefixIndex::absent ? 0 : take(id)));
+  }
+  for (PageId page = 0; page < page_count_; ++page) rank_page(page, prefixes);
+  digits_ = {};
+}
+
+void Churn::add(PrefixGroup group) {
+  PrefixMask carry = group.prefixes;
+  for (std::size_t digit = 0; carry != 0; ++digit) {
+    if (digit == digits_.size()) digits_.emplace_back(page_count_);
+    PrefixMask& bits = digits_[digit][group.page];
+    carry &= std::exchange(bits, bits ^ carry);
+  }
+}
+
+void Churn::clear(PrefixGroup group) {
+  for (std::vector<PrefixMask>& digit : digits_) digit[group.page] &= ~group.prefixes;
+}
+
+std::uint64_t Churn::take(PrefixId id) {
+  if (page_of(id) >= page_count_) return 0;
+  std::uint64_t count = 0;
+  for (const std::vector<PrefixMask>& digit : digits_ | std::views::reverse)
+    count = 2 * count + ((digit[page_of(id)] >> place_of(id)) & 1U);
+  clear(group_of(id));
+  return count;
+}
+
+void Churn::rank_page(PageId page, const PrefixIndex& prefixes) {
+  while (true) {
+    PrefixMask highest = ~PrefixMask{0};
+    for (const std::vector<PrefixMask>& digit : digits_ | std::views::reverse) {
+      if ((highest & digit[page]) != 0) highest &= digit[page];
+    }
+    const PrefixId id = first_of({page, highest});
+    const std::uint64_t changes = take(id);
+    if (changes == 0) return;
+    // The ids of a catalog that is dropped go unannounced.
+    const bool is_in_use = (prefixes.used(page) & bit(place_of(id))) != 0;
+    if (is_in_use && !rank(prefixes.prefix(id), changes)) return;
+  }
+}
+
+bool Churn::rank(const Prefix& prefix, std::uint64_t changes) {
+  if (busiest_.size() == most_) {
+    if (changes <= busiest_.back().changes) return false;
+    busiest_.pop_back();
+  }
+  busiest_.insert(std::ranges::upper_bound(busiest_, changes, std::greater{}, &OfPrefix::changes),
+                  {prefix, changes});
+  return true;
+}
+
+}  // namespace kestrel
