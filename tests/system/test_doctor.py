@@ -1,10 +1,11 @@
 """`doctor` names what is wrong, and says nothing of a healthy router."""
 
 import json
+import re
 
 import pytest
 
-from harness import tables
+from harness import tables, wire
 from harness.firewall import BFD, dropping
 from harness.kestrel import Kestrel, Record
 from harness.network import Network
@@ -108,6 +109,26 @@ def test_a_link_that_drops_packets(network: Network, match: str, code: str, advi
         found = wait_finding(kestrel, code)
     assert found["neighbor"] == shop.address and "shop" in found["finding"]
     assert advice in found["advice"]
+
+
+def test_large_packets_that_are_lost_on_the_way_to_another_make(network: Network) -> None:
+    kestrel = Kestrel(network, hold_time=LONG,
+                      originate=[tables.prefix(index) for index in range(5000)])
+    speaker = Speaker(network, 64501).attach(kestrel, "customer", bfd=False)
+    kestrel.start()
+
+    def has_timed_out_twice() -> bool:
+        return bool(re.search(r"backoff:([2-9]|\d\d)", kestrel.host.run("ss", "--tcp", "--info")))
+
+    with dropping(speaker.host, "meta length gt 1400"):
+        for _ in range(2):
+            assert "large_packets_lost" not in codes(kestrel)
+            speaker.connect(kestrel)
+            wait_for(has_timed_out_twice, "TCP to stall")
+            speaker.send(wire.message(wire.NOTIFICATION, bytes([4, 0])))  # its hold timer
+            wait_for(lambda: kestrel.neighbor(speaker)["state"] != "established", "the end")
+            speaker.disconnect()
+        assert codes(kestrel) == ["session_down", "large_packets_lost"]
 
 
 def test_a_link_that_is_cut_again_and_again(network: Network) -> None:

@@ -139,6 +139,19 @@ def test_a_plan_for_a_lost_neighbor_comes_true(network: Network, lost: int) -> N
     assert "unexpected" in failure(kestrel, "plan", "--lose", name, "other.toml")
 
 
+def test_routes_that_would_be_lost_are_listed_among_many_that_would_move(network: Network) -> None:
+    kestrel = Kestrel(network)
+    main = Speaker(network, 64501).attach(kestrel, "peer", name="main")
+    spare = Speaker(network, 64502).attach(kestrel, "provider", name="spare")
+    start_with(kestrel, main, spare)
+    for speaker, count in (main, 101), (spare, 100):
+        speaker.send(tables.announcements(speaker, range(count)))
+        wait_equal(lambda: kestrel.neighbor(speaker)["received"], count)
+    text = kestrel.ctl("plan", "--lose", "main")
+    assert f"lost   {tables.prefix(100):20} main -> no route\n... and 80 more" in text
+    assert "spare would take over 100." in text and "Not known: the backups" in text
+
+
 def test_a_plan_names_the_sessions_that_would_fall(network: Network) -> None:
     kestrel = Kestrel(network)
     speakers = [Speaker(network, 64501 + number).attach(kestrel, "customer", name=name)

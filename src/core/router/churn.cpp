@@ -14,9 +14,11 @@ Churn::Churn(const ChangeLog& log, const PrefixIndex& prefixes, const Filter& co
     frees_ids.push_back(event.cause == Cause::ids_freed);
     is_counted.push_back(!frees_ids.back() && counts(event));
     if (!is_counted.back()) continue;
+    ++event_count_;
     total_ += event.prefix_count;
     if (event.neighbor) neighbors_[*event.neighbor] += event.prefix_count;
   }
+  if (event_count_ == 0) return;
   for (const ChangeLog::Run& run : log.runs_)
     page_count_ = std::max<PageId>(page_count_, run.page + run.more_pages + 1);
 
@@ -72,10 +74,7 @@ void Churn::rank_page(PageId page, const PrefixIndex& prefixes) {
     }
     const PrefixId id = first_of({page, highest});
     const std::uint64_t changes = take(id);
-    if (changes == 0) return;
-    // The ids of a catalog that is dropped go unannounced.
-    const bool is_in_use = (prefixes.used(page) & bit(place_of(id))) != 0;
-    if (is_in_use && !rank(prefixes.prefix(id), changes)) return;
+    if (changes == 0 || !rank(prefixes.prefix(id), changes)) return;
   }
 }
 

@@ -24,6 +24,8 @@ class Churn {
   [[nodiscard]] const std::vector<OfPrefix>& prefixes() const { return busiest_; }
   [[nodiscard]] const std::map<Address, std::uint64_t>& neighbors() const { return neighbors_; }
   [[nodiscard]] std::uint64_t total() const { return total_; }
+  // An event may have changed any number of prefixes.
+  [[nodiscard]] std::size_t event_count() const { return event_count_; }
 
  private:
   void add(PrefixGroup group);
@@ -41,6 +43,7 @@ class Churn {
   std::vector<OfPrefix> busiest_;
   std::map<Address, std::uint64_t> neighbors_;
   std::uint64_t total_ = 0;
+  std::size_t event_count_ = 0;
 };
 
 }  // namespace kestrel

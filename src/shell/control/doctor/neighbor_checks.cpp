@@ -3,57 +3,13 @@
 #include "shell/control/commands/status.hpp"
 #include "shell/control/doctor/checks.hpp"
 #include "shell/control/doctor/session_errors.hpp"
+#include "shell/control/doctor/session_failures.hpp"
 #include "shell/control/text/record.hpp"
 
 namespace kestrel::control {
 namespace {
 
 constexpr double near_a_limit = 0.9;
-
-// Remembers the last few times that each session has failed.
-class SessionFailures : private NeighborObserver {
- public:
-  explicit SessionFailures(Router& router) : router_{router} { router.add_observer(*this); }
-  SessionFailures(const SessionFailures&) = delete;
-  SessionFailures& operator=(const SessionFailures&) = delete;
-  SessionFailures(SessionFailures&&) = delete;
-  SessionFailures& operator=(SessionFailures&&) = delete;
-  ~SessionFailures() override { router_.remove_observer(*this); }
-
-  void check(const Neighbor& neighbor, Look& look) const {
-    const auto found = by_slot_.find(neighbor.slot());
-    if (found == by_slot_.end() || found->second.name != neighbor.config().name) return;
-    const Failures& failures = found->second;
-    if (failures.times.front() + std::chrono::minutes{5} < look.now ||
-        failures.times.back() + std::chrono::minutes{1} < look.now)
-      return;
-    look.report({"flapping_session",
-                 fmt::format("The session with {} has failed three times in five minutes: {}.",
-                             failures.name, failures.error),
-                 failures.advice, &neighbor});
-  }
-
- private:
-  struct Failures {
-    std::string name;
-    std::array<Instant, 3> times{Instant::min(), Instant::min(), Instant::min()};  // oldest first
-    std::string error;
-    std::string advice;
-  };
-
-  void neighbor_up(const Neighbor& /*neighbor*/) override {}
-  void neighbor_down(const Neighbor& neighbor) override {
-    if (was_closed_on_purpose(neighbor)) return;
-    Failures& failures = by_slot_[neighbor.slot()];
-    if (failures.name != neighbor.config().name) failures = {neighbor.config().name};
-    failures.times = {failures.times[1], failures.times[2], router_.time()};
-    failures.error = neighbor.session().last_error();
-    failures.advice = advice_on_last_error(neighbor);
-  }
-
-  Router& router_;
-  std::map<Slot, Failures> by_slot_;
-};
 
 bool is_wanted_up(const Neighbor& neighbor) {
   return neighbor.config().enabled &&
@@ -87,7 +43,7 @@ void check_session(const Neighbor& neighbor, Look& look) {
   }
 }
 
-void check_link(const Neighbor& neighbor, Look& look) {
+void check_link(const SessionFailures& failures, const Neighbor& neighbor, Look& look) {
   const std::string& name = neighbor.config().name;
   const LinkQuality& quality = neighbor.quality();
   const char* avoided = neighbor.is_poor() ? " Traffic takes another way where there is one." : "";
@@ -98,11 +54,18 @@ void check_link(const Neighbor& neighbor, Look& look) {
                              loss >= 0.01F ? fmt::format(", now {:.0f}%", 100 * loss) : "", avoided),
                  "Look for errors and full queues on its ports, or `drain` it.", &neighbor});
   }
-  if (quality.faults().has(LinkFault::flapping)) {
+  if (const SessionFailures::Last* last = failures.if_repeated(neighbor, look.now)) {
+    look.report({"flapping_session",
+                 fmt::format("The session with {} has failed three times in five minutes: {}.", name,
+                             last->error),
+                 last->advice, &neighbor});
+  }
+  const bool stalls = failures.stalls_on_large_packets(neighbor, look.now);  // which looks like cuts
+  if (quality.faults().has(LinkFault::flapping) && !stalls) {
     look.report({"flapping_link", fmt::format("The link to {} keeps failing.{}", name, avoided),
                  "Check its cables and optics, or `drain` it until it is mended.", &neighbor});
   }
-  if (quality.faults().has(LinkFault::large_packets_lost)) {
+  if (quality.faults().has(LinkFault::large_packets_lost) || stalls) {
     look.report({"large_packets_lost",
                  fmt::format("Large packets to or from {} are lost.{}", name, avoided),
                  "Give both ends an MTU that the link carries. Until then, set a lower `tcp_mss` to "
@@ -123,8 +86,8 @@ void check_limits(const Neighbor& neighbor, Look& look) {
        is_of_origins
            ? fmt::format("{} has used {:.0f}% of its limit on origins.", name, 100 * share)
            : fmt::format("{} sends {} prefixes, and may send {}.", name, use.received, use.limit),
-       fmt::format("Past that its session closes. If the routes are right, raise `{}` and reload.",
-                   is_of_origins ? "max_origins" : "max_prefixes" + suffix),
+       fmt::format("Past that its session closes. If the routes are right, {}, and reload.",
+                   is_of_origins ? "give it a prefix list" : "raise `max_prefixes" + suffix + "`"),
        &neighbor});
 }
 
@@ -191,8 +154,8 @@ void add_neighbor_checks(Doctor& doctor, Router& router, Host& host) {
     });
   };
   add_for_each(check_session);
-  add_for_each(std::bind_front(&SessionFailures::check, std::make_shared<SessionFailures>(router)));
-  add_for_each(check_link);
+  add_for_each([failures = std::make_shared<SessionFailures>(router, host)](
+                   const Neighbor& neighbor, Look& look) { check_link(*failures, neighbor, look); });
   add_for_each(check_bfd);
   add_for_each(check_limits);
   doctor.add(SlowReaders{router, host});

@@ -63,6 +63,11 @@ bool was_closed_on_purpose(const Neighbor& neighbor) {
                                      configuration_changed, connection_collision});
 }
 
+bool has_missed_our_messages(const Neighbor& neighbor) {
+  const LastError error{neighbor};
+  return !error.is_ours && error.is(ErrorCode::hold_timer_expired);
+}
+
 std::string advice_on_last_error(const Neighbor& neighbor) {
   const LastError error{neighbor};
   for (const Remedy& remedy : remedies) {

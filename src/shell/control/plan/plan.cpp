@@ -40,6 +40,7 @@ class Plan {
     if (router_.has_dead_routes()) return now;
     if (!forecast_) begin_forecast();
     forecast_->follow_sessions();
+    wording_ = {};  // a slot may have another neighbor by now
     const Instant until = Clock::now() + slice_length;
     bool has_more = true;
     while (has_more && Clock::now() < until) has_more = step();
@@ -50,6 +51,14 @@ class Plan {
   }
 
  private:
+  // What stands before and after the prefix in a route's line.
+  struct Wording {
+    std::optional<Slot> from;
+    std::optional<Slot> to;
+    std::string lead;
+    std::string tail;
+  };
+
   void begin_forecast() {
     const auto judge = [&] {
       conditional_ = routes_in_prospect(selection_, candidate_->config, candidate_->host, lost_slot());
@@ -137,17 +146,28 @@ class Plan {
       taken_.resize(std::max<std::size_t>(taken_.size(), taker + 1));
       ++taken_[taker];
     }
-    if (++move_count_ > routes_shown && !shows_all_) return;
+    ++move_count_;
+    // Routes that a neighbor's loss would only move must not crowd out those that it would end.
+    std::size_t& shown = lost_ && !to ? losses_shown_ : moves_shown_;
+    if (shown == routes_shown && !shows_all_) return;
+    ++shown;
+    if (wording_.lead.empty() || wording_.from != from || wording_.to != to) reword(from, to);
+    fmt::format_to(std::back_inserter(moves_), "{}{:{}}{}", wording_.lead, to_string(prefix),
+                   json_ ? 1 : 20, wording_.tail);
+  }
+
+  void reword(std::optional<Slot> from, std::optional<Slot> to) {
     const char* if_installed = to ? "moved" : "lost";
     const char* change = from ? if_installed : "gained";
-    moves_ += json_ ? json_line({{"kind", "route"},
-                                 {"prefix", to_string(prefix)},
-                                 {"change", change},
-                                 {"from", name_of(from)},
-                                 {"to", name_of(to)}})
-                    : fmt::format("{:6} {:20} {} -> {}\n", change, to_string(prefix),
-                                  from ? to_text(name_of(from)) : "no route",
-                                  to ? to_text(name_of(to)) : "no route");
+    if (json_) {
+      wording_ = {from, to, R"({"kind":"route","prefix":")",
+                  fmt::format(R"(","change":"{}","from":{},"to":{}}}{})", change,
+                              to_json(name_of(from)), to_json(name_of(to)), '\n')};
+    } else {
+      wording_ = {from, to, fmt::format("{:6} ", change),
+                  fmt::format(" {} -> {}\n", from ? to_text(name_of(from)) : "no route",
+                              to ? to_text(name_of(to)) : "no route")};
+    }
   }
 
   // How many of the lost neighbor's routes would be replaced by this one's.
@@ -250,9 +270,8 @@ class Plan {
     std::string in_kernel = kernel_changes_as_text();
     if (records.empty() && move_count_ == 0) return in_kernel;
     std::string text;
-    if (move_count_ > routes_shown && !shows_all_) {
-      text = fmt::format("... and {} more; --all lists them.\n", move_count_ - routes_shown);
-    }
+    if (const std::size_t more = move_count_ - moves_shown_ - losses_shown_; more > 0)
+      text = fmt::format("... and {} more; --all lists them.\n", more);
     text += fmt::format("Installed routes: {} gained, {} lost, {} moved to another neighbor.\n",
                         routes.gained, routes.lost, routes.changed);
     for (const auto& neighbor : router_.neighbors()) {
@@ -287,6 +306,9 @@ class Plan {
   PageId next_page_ = 0;
   std::string moves_;
   std::size_t move_count_ = 0;
+  std::size_t moves_shown_ = 0;
+  std::size_t losses_shown_ = 0;
+  Wording wording_;
   std::vector<std::size_t> taken_;  // moved routes, by the slot of their new neighbor
   LiveRouteMap conditional_;  // what [[originate]] would make of the present routes
   bool is_told_ = false;
