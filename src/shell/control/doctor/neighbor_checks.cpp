@@ -16,7 +16,7 @@ bool is_wanted_up(const Neighbor& neighbor) {
          (neighbor.session().is_enabled() || neighbor.is_down_over_limit());
 }
 
-void check_session(const Neighbor& neighbor, Look& look) {
+void check_session(const SessionFailures& failures, const Neighbor& neighbor, Look& look) {
   const NeighborConfig& config = neighbor.config();
   if (neighbor.is_suspect()) {
     look.report({"suspect_link",
@@ -32,6 +32,8 @@ void check_session(const Neighbor& neighbor, Look& look) {
     const std::string& error = neighbor.session().last_error();
     const bool is_kept_out = neighbor.is_down_over_limit() || neighbor.session().restart_in(look.now);
     if (config.range && !is_kept_out && was_closed_on_purpose(neighbor)) return;  // it has left
+    const bool has_had_its_time = !error.empty() && !was_closed_on_purpose(neighbor) &&
+                                  failures.tried_since(neighbor) + Doctor::patience < look.now;
     const std::optional<Instant> since = neighbor.history().last_down;
     look.report({.code = "session_down",
                  .finding = fmt::format("The session with {} {}{}{}.", config.name,
@@ -39,7 +41,7 @@ void check_session(const Neighbor& neighbor, Look& look) {
                                         error.empty() ? "" : ": ", error),
                  .advice = advice_on_last_error(neighbor),
                  .neighbor = &neighbor,
-                 .may_pass = !is_kept_out});
+                 .may_pass = !is_kept_out && !has_had_its_time});
   }
 }
 
@@ -153,9 +155,9 @@ void add_neighbor_checks(Doctor& doctor, Router& router, Host& host) {
       }
     });
   };
-  add_for_each(check_session);
-  add_for_each([failures = std::make_shared<SessionFailures>(router, host)](
-                   const Neighbor& neighbor, Look& look) { check_link(*failures, neighbor, look); });
+  const auto failures = std::make_shared<SessionFailures>(router, host);
+  for (const auto check : {check_session, check_link})
+    add_for_each([=](const Neighbor& neighbor, Look& look) { check(*failures, neighbor, look); });
   add_for_each(check_bfd);
   add_for_each(check_limits);
   doctor.add(SlowReaders{router, host});
