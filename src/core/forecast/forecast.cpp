@@ -99,7 +99,10 @@ void count_paths(std::span<const Attributes> before, std::span<const Attributes>
 
 Forecast::Forecast(const Router& router, std::shared_ptr<const Config> candidate, OnMove on_move,
                    std::shared_ptr<const RoaTable> roas, LiveRouteMap aggregates, std::string lost)
-    : router_{router}, settings_{router.settings()}, on_move_{std::move(on_move)}, lost_{std::move(lost)} {
+    : router_{router},
+      settings_{router.settings()},
+      on_move_{std::move(on_move)},
+      lost_{std::move(lost)} {
   settings_.config = std::move(candidate);
   settings_.hide_specifics = [all = std::move(aggregates)](Slot, ExportProfile& profile) {
     hide_specifics(all, profile);

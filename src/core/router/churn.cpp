@@ -8,40 +8,42 @@ namespace kestrel {
 Churn::Churn(const ChangeLog& log, const PrefixIndex& prefixes, const Filter& counts,
              std::size_t most)
     : most_{most} {
-  std::vector<bool> is_counted;  // by event
-  std::vector<bool> frees_ids;
-  for (const Event& event : log.events_) {
-    frees_ids.push_back(event.cause == Cause::ids_freed);
-    is_counted.push_back(!frees_ids.back() && counts(event));
-    if (!is_counted.back()) continue;
+  std::vector<Use> uses(log.events_.size());
+  std::ranges::transform(log.events_, uses.begin(), [&](const Event& event) {
+    if (event.cause == Cause::ids_freed) return Use::frees_ids;
+    if (!counts(event)) return Use::none;
     ++event_count_;
     total_ += event.prefix_count;
     if (event.neighbor) neighbors_[*event.neighbor] += event.prefix_count;
-  }
+    return Use::counted;
+  });
   if (event_count_ == 0) return;
-  for (const ChangeLog::Run& run : log.runs_)
-    page_count_ = std::max<PageId>(page_count_, run.page + run.more_pages + 1);
-
-  // An id that is freed may go to another prefix, so its count is set aside by name.
-  std::map<Prefix, std::uint64_t> freed;
-  auto name = log.names_.begin();
-  for (const ChangeLog::Run& run : log.runs_) {
-    const EventId event = run.event - log.first_event_;
-    if (!is_counted[event] && !frees_ids[event]) continue;
-    for (; frees_ids[event] && name != log.names_.end() && name->event - log.first_event_ <= event;
-         ++name) {
-      if (const std::uint64_t changes = take(name->id)) freed[name->prefix] += changes;
-    }
-    for (PageId page = run.page; page <= PageId{run.page} + run.more_pages; ++page)
-      frees_ids[event] ? clear({page, run.prefixes}) : add({page, run.prefixes});
-  }
-
-  for (const auto& [prefix, changes] : freed) {
+  for (const auto& [prefix, changes] : count_runs(log, uses)) {
     const PrefixId id = prefixes.find(prefix);
     rank(prefix, changes + (id == PrefixIndex::absent ? 0 : take(id)));
   }
   for (PageId page = 0; page < page_count_; ++page) rank_page(page, prefixes);
   digits_ = {};
+}
+
+std::map<Prefix, std::uint64_t> Churn::count_runs(const ChangeLog& log, std::span<const Use> uses) {
+  for (const ChangeLog::Run& run : log.runs_)
+    page_count_ = std::max<PageId>(page_count_, run.page + run.more_pages + 1);
+  std::map<Prefix, std::uint64_t> freed;
+  auto name = log.names_.begin();
+  for (const ChangeLog::Run& run : log.runs_) {
+    const EventId event = run.event - log.first_event_;
+    const auto pages = std::views::iota(PageId{run.page}, PageId{run.page} + run.more_pages + 1);
+    if (uses[event] == Use::counted) {
+      for (const PageId page : pages) add({page, run.prefixes});
+    }
+    if (uses[event] != Use::frees_ids) continue;
+    for (; name != log.names_.end() && name->event - log.first_event_ <= event; ++name) {
+      if (const std::uint64_t changes = take(name->id)) freed[name->prefix] += changes;
+    }
+    for (const PageId page : pages) clear({page, run.prefixes});
+  }
+  return freed;
 }
 
 void Churn::add(PrefixGroup group) {

@@ -28,6 +28,10 @@ class Churn {
   [[nodiscard]] std::size_t event_count() const { return event_count_; }
 
  private:
+  enum class Use : std::uint8_t { none, counted, frees_ids };  // of an event
+
+  // An id that is freed may go to another prefix, so the counts of those are returned by name.
+  std::map<Prefix, std::uint64_t> count_runs(const ChangeLog& log, std::span<const Use> uses);
   void add(PrefixGroup group);
   void clear(PrefixGroup group);
   // Returns that prefix's count, and clears it.

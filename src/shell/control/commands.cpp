@@ -17,8 +17,8 @@
 namespace kestrel::control {
 namespace {
 
-constexpr auto reading_verbs =
-    std::to_array<std::string_view>({"show", "explain", "history", "watch", "wait", "dump", "doctor"});
+constexpr auto reading_verbs = std::to_array<std::string_view>(
+    {"show", "explain", "history", "watch", "wait", "dump", "doctor"});
 
 bool only_reads(std::string_view words) {
   return std::ranges::count(reading_verbs, words.substr(0, words.find(' '))) > 0;

@@ -39,6 +39,7 @@ class Oscillation : public testing::Test {
     control::Look look{rig_.now};
     control::check_oscillation(rig_.router, look);
     std::vector<Prefix> prefixes;
+    prefixes.reserve(look.findings.size());
     for (const control::Finding& found : look.findings) prefixes.push_back(*found.prefix);
     return prefixes;
   }

@@ -18,9 +18,9 @@ void sort_by_changes(std::vector<Record>& records) {
 std::vector<Record> busiest_neighbors(const Router& router, const Churn& churn) {
   std::vector<std::pair<Address, std::uint64_t>> busiest(
       std::min(busiest_shown, churn.neighbors().size()));
-  std::partial_sort_copy(churn.neighbors().begin(), churn.neighbors().end(), busiest.begin(),
-                         busiest.end(),
-                         [](const auto& one, const auto& other) { return one.second > other.second; });
+  std::partial_sort_copy(
+      churn.neighbors().begin(), churn.neighbors().end(), busiest.begin(), busiest.end(),
+      [](const auto& one, const auto& other) { return one.second > other.second; });
   std::vector<Record> records;
   for (const auto& [address, changes] : busiest) {
     const Neighbor* neighbor = only_neighbor_at(router, address);
@@ -56,7 +56,8 @@ Answer show_churn(const Router& router, Request& request) {
     for (Record& record : all) record["complete_since_ns"] = since_ns;
     return answer_with(tabulate(all, {}, true));
   }
-  std::string text = fmt::format("Changes of best routes in the last 5 minutes: {}.\n", churn.total());
+  std::string text =
+      fmt::format("Changes of best routes in the last 5 minutes: {}.\n", churn.total());
   if (log.horizon() > start)
     text += fmt::format("The history lacks some from before {}.\n", age_of(since_ns));
   if (!prefixes.empty())

@@ -100,8 +100,9 @@ std::string offer_fields(const Router& router, const Choice& choice, Route offer
 }
 
 // Different rules may have rejected the prefixes of one offer.
-void list_rejected(RoutePrinter& printer, const Router& router, const ShownRoute& shown, Route offer,
-                   PrefixGroup group, std::string& out, std::string_view more_fields = {}) {
+void list_rejected(RoutePrinter& printer, const Router& router, const ShownRoute& shown,
+                   Route offer, PrefixGroup group, std::string& out,
+                   std::string_view more_fields = {}) {
   const PrefixIndex& prefixes = router.selection().prefixes();
   const auto prefix_at = [&](unsigned place) {
     return prefixes.prefix(prefix_id(group.page, place));

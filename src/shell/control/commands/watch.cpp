@@ -96,14 +96,13 @@ class Watcher : private monitor::Subscriber {
     }
     const NeighborConfig& config = neighbor.config();
     const Instant now = Clock::now();
-    session_news_ +=
-        json_ ? json_line({{"event", event},
-                           {"time_ns", unix_ns(now)},
-                           {"name", config.name},
-                           {"address", to_string(config.session.address)},
-                           {"reason", reason}})
-              : fmt::format("{}{}{}{}\n", lead(event, now), to_text(config.name),
-                            reason.empty() ? "" : ": ", to_text(reason));
+    session_news_ += json_ ? json_line({{"event", event},
+                                        {"time_ns", unix_ns(now)},
+                                        {"name", config.name},
+                                        {"address", to_string(config.session.address)},
+                                        {"reason", reason}})
+                           : fmt::format("{}{}{}{}\n", lead(event, now), to_text(config.name),
+                                         reason.empty() ? "" : ": ", to_text(reason));
     have_news();
   }
 

@@ -19,7 +19,8 @@ std::string line_of(const Finding& found, bool json) {
   if (found.neighbor != nullptr) {
     const NeighborConfig& config = found.neighbor->config();
     name = config.name;
-    address = config.session.address.is_unspecified() ? config.name : to_string(config.session.address);
+    address =
+        config.session.address.is_unspecified() ? config.name : to_string(config.session.address);
   }
   return json_line({{"code", found.code},
                     {"neighbor", address},
@@ -61,6 +62,7 @@ struct Inquiry {
 Answer Doctor::examine(Request& request) const {
   request.expect_end();
   std::vector<Inquiry> inquiries;
+  inquiries.reserve(checks_.size());
   for (const Check& check : checks_) inquiries.push_back({check});
   return [inquiries = std::move(inquiries), json = request.json, until = never](
              std::string& out, Instant now) mutable -> Resume {

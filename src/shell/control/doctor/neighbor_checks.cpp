@@ -19,29 +19,33 @@ bool is_wanted_up(const Neighbor& neighbor) {
 void check_session(const SessionFailures& failures, const Neighbor& neighbor, Look& look) {
   const NeighborConfig& config = neighbor.config();
   if (neighbor.is_suspect()) {
-    look.report({"suspect_link",
-                 fmt::format("The link to {} seems cut: {}.", config.name, neighbor.suspect_reason()),
-                 "Check the link in both directions. If small packets pass, set a lower `tcp_mss`.",
-                 &neighbor});
+    look.report(
+        {"suspect_link",
+         fmt::format("The link to {} seems cut: {}.", config.name, neighbor.suspect_reason()),
+         "Check the link in both directions. If small packets pass, set a lower `tcp_mss`.",
+         &neighbor});
   } else if (lacks_its_interface(neighbor)) {
     look.report({"no_such_interface",
                  fmt::format("This host has no interface {}, which the neighbor {} needs.",
                              quote(config.session.interface), config.name),
-                 "Create it, or correct `interface`. That takes a name, and no pattern.", &neighbor});
+                 "Create it, or correct `interface`. That takes a name, and no pattern.",
+                 &neighbor});
   } else if (!neighbor.is_established()) {
     const std::string& error = neighbor.session().last_error();
-    const bool is_kept_out = neighbor.is_down_over_limit() || neighbor.session().restart_in(look.now);
+    const bool is_kept_out =
+        neighbor.is_down_over_limit() || neighbor.session().restart_in(look.now);
     if (config.range && !is_kept_out && was_closed_on_purpose(neighbor)) return;  // it has left
     const bool has_had_its_time = !error.empty() && !was_closed_on_purpose(neighbor) &&
                                   failures.tried_since(neighbor) + Doctor::patience < look.now;
     const std::optional<Instant> since = neighbor.history().last_down;
-    look.report({.code = "session_down",
-                 .finding = fmt::format("The session with {} {}{}{}.", config.name,
-                                        since ? "ended " + age_of(unix_ns(since)) : "has not come up",
-                                        error.empty() ? "" : ": ", error),
-                 .advice = advice_on_last_error(neighbor),
-                 .neighbor = &neighbor,
-                 .may_pass = !is_kept_out && !has_had_its_time});
+    look.report(
+        {.code = "session_down",
+         .finding = fmt::format("The session with {} {}{}{}.", config.name,
+                                since ? "ended " + age_of(unix_ns(since)) : "has not come up",
+                                error.empty() ? "" : ": ", error),
+         .advice = advice_on_last_error(neighbor),
+         .neighbor = &neighbor,
+         .may_pass = !is_kept_out && !has_had_its_time});
   }
 }
 
@@ -51,28 +55,31 @@ void check_link(const SessionFailures& failures, const Neighbor& neighbor, Look&
   const char* avoided = neighbor.is_poor() ? " Traffic takes another way where there is one." : "";
   if (quality.faults().has(LinkFault::lossy)) {
     const float loss = quality.loss().value_or(0);
-    look.report({"lossy_link",
-                 fmt::format("The link to {} has been losing packets{}.{}", name,
-                             loss >= 0.01F ? fmt::format(", now {:.0f}%", 100 * loss) : "", avoided),
-                 "Look for errors and full queues on its ports, or `drain` it.", &neighbor});
+    look.report(
+        {"lossy_link",
+         fmt::format("The link to {} has been losing packets{}.{}", name,
+                     loss >= 0.01F ? fmt::format(", now {:.0f}%", 100 * loss) : "", avoided),
+         "Look for errors and full queues on its ports, or `drain` it.", &neighbor});
   }
   if (const SessionFailures::Last* last = failures.if_repeated(neighbor, look.now)) {
     look.report({"flapping_session",
-                 fmt::format("The session with {} has failed three times in five minutes: {}.", name,
-                             last->error),
+                 fmt::format("The session with {} has failed three times in five minutes: {}.",
+                             name, last->error),
                  last->advice, &neighbor});
   }
-  const bool stalls = failures.stalls_on_large_packets(neighbor, look.now);  // which looks like cuts
+  const bool stalls =
+      failures.stalls_on_large_packets(neighbor, look.now);  // which looks like cuts
   if (quality.faults().has(LinkFault::flapping) && !stalls) {
     look.report({"flapping_link", fmt::format("The link to {} keeps failing.{}", name, avoided),
                  "Check its cables and optics, or `drain` it until it is mended.", &neighbor});
   }
   if (quality.faults().has(LinkFault::large_packets_lost) || stalls) {
-    look.report({"large_packets_lost",
-                 fmt::format("Large packets to or from {} are lost.{}", name, avoided),
-                 "Give both ends an MTU that the link carries. Until then, set a lower `tcp_mss` to "
-                 "keep the session up.",
-                 &neighbor});
+    look.report(
+        {"large_packets_lost",
+         fmt::format("Large packets to or from {} are lost.{}", name, avoided),
+         "Give both ends an MTU that the link carries. Until then, set a lower `tcp_mss` to "
+         "keep the session up.",
+         &neighbor});
   }
 }
 
@@ -124,9 +131,9 @@ class SlowReaders {
       const bool has_stopped = now.delivered == first.delivered;
       if (look.is_last && !has_stopped && backlog <= 2 * (now.prefixes - first.prefixes)) continue;
       look.report({.code = "slow_neighbor",
-                   .finding = fmt::format("{} {}, and {} prefixes wait to be sent to it.",
-                                          neighbor->config().name,
-                                          has_stopped ? "has stopped reading" : "reads slowly", backlog),
+                   .finding = fmt::format(
+                       "{} {}, and {} prefixes wait to be sent to it.", neighbor->config().name,
+                       has_stopped ? "has stopped reading" : "reads slowly", backlog),
                    .advice = "Its routes are out of date. Check its load and the link's speed, or "
                              "send it fewer routes.",
                    .neighbor = neighbor.get(),
@@ -148,7 +155,7 @@ class SlowReaders {
 }  // namespace
 
 void add_neighbor_checks(Doctor& doctor, Router& router, Host& host) {
-  const auto add_for_each = [&](auto check) {
+  const auto add_for_each = [&](const auto& check) {
     doctor.add([&router, check](Look& look) {
       for (const auto& neighbor : router.neighbors()) {
         if (is_wanted_up(*neighbor)) check(*neighbor, look);

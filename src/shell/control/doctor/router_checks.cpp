@@ -35,8 +35,9 @@ void check_forwarding(const Router& router, Look& look) {
     const auto has_routes = [&](const Source& source) {
       return source.is_eligible() && source.accepted_of[family] != 0;
     };
-    const bool is_used = std::ranges::any_of(router.selection().sources() | std::views::drop(1), has_routes) ||
-                         (is_ipv4 && !forwards.ipv6);
+    const bool is_used =
+        std::ranges::any_of(router.selection().sources() | std::views::drop(1), has_routes) ||
+        (is_ipv4 && !forwards.ipv6);
     if (forwards[family] || !is_used || is_only_a_server(router)) continue;
     look.report({"not_forwarding",
                  fmt::format("Linux does not forward IPv{}, so neighbors get no transit routes.",
@@ -50,17 +51,19 @@ void check_kernel(const Router& router, Look& look) {
   if (router.kernel() == nullptr) return;
   const std::size_t refused = router.kernel()->counts(router.route_count()).refused;
   if (refused == 0) return;
-  look.report({.code = "kernel_refuses_routes",
-               .finding = fmt::format("The kernel refuses {} routes, so they are not advertised.", refused),
-               .advice = "The log says why. Another daemon may have routes for the same prefixes.",
-               .may_pass = true});
+  look.report(
+      {.code = "kernel_refuses_routes",
+       .finding = fmt::format("The kernel refuses {} routes, so they are not advertised.", refused),
+       .advice = "The log says why. Another daemon may have routes for the same prefixes.",
+       .may_pass = true});
 }
 
 // Sessions end once only the margin is left. Spare heap counts, but is slow to count.
 void check_memory(Look& look) {
   const std::int64_t usable = memory_limit() - memory_margin();
   const auto used = [&](std::size_t spare) {
-    return memory_limit() - memory_left(memory_use().with_written(Mapping::total_size(), spare), spare);
+    return memory_limit() -
+           memory_left(memory_use().with_written(Mapping::total_size(), spare), spare);
   };
   const auto is_near = [&](std::int64_t bytes) { return bytes >= usable - usable / 10; };
   if (!is_near(used(0))) return;

@@ -39,9 +39,9 @@ void check_collectors(const monitor::Monitors& monitors, Look& look) {
   for (const monitor::bmp::Collector& collector : monitors.collectors()) {
     if (collector.is_connected()) continue;
     look.report({.code = "bmp_collector_down",
-                 .finding = with_cause(fmt::format("The BMP collector {} is away",
-                                                   to_string(collector.endpoint())),
-                                       collector.last_error()),
+                 .finding = with_cause(
+                     fmt::format("The BMP collector {} is away", to_string(collector.endpoint())),
+                     collector.last_error()),
                  .advice = "Check that it is running. It gets the whole table when it returns.",
                  .may_pass = true});
   }

@@ -46,7 +46,8 @@ constexpr auto remedies = std::to_array<Remedy>({
     {ErrorCode::out_of_resources,
      "Its routes did not fit in memory. Give the daemon more, or have it send fewer.",
      "It has run out of memory. Send it fewer routes, or tell its operator."},
-    {ErrorCode::administrative_shutdown, "Check that it is running, and still has us as a neighbor.",
+    {ErrorCode::administrative_shutdown,
+     "Check that it is running, and still has us as a neighbor.",
      "Its operator has closed the session, or stopped the router. Ask when it will return."},
     {ErrorCode::neighbor_removed, "Check that it is running, and still has us as a neighbor."},
     {ErrorCode::connection_rejected, "Check that it has our address as an enabled neighbor."},
@@ -59,8 +60,9 @@ constexpr auto remedies = std::to_array<Remedy>({
 
 bool was_closed_on_purpose(const Neighbor& neighbor) {
   using enum ErrorCode;
-  return LastError{neighbor}.is_any({administrative_shutdown, neighbor_removed, administrative_reset,
-                                     configuration_changed, connection_collision});
+  return LastError{neighbor}.is_any({administrative_shutdown, neighbor_removed,
+                                     administrative_reset, configuration_changed,
+                                     connection_collision});
 }
 
 bool has_missed_our_messages(const Neighbor& neighbor) {

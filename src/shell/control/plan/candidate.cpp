@@ -84,9 +84,9 @@ std::filesystem::path spelled_like(const std::filesystem::path& own,
 
 }  // namespace
 
-std::shared_ptr<const Candidate> CandidateReader::read(const std::optional<std::filesystem::path>& path,
-                                                       std::shared_ptr<const Config> running,
-                                                       const LiveRouteMap& from_host) {
+std::shared_ptr<const Candidate> CandidateReader::read(
+    const std::optional<std::filesystem::path>& path, std::shared_ptr<const Config> running,
+    const LiveRouteMap& from_host) {
   if (!last_.expired()) {
     throw CommandError{"another plan is under way"};
   }
@@ -113,7 +113,8 @@ std::shared_ptr<const Candidate> CandidateReader::read(const std::optional<std::
   const auto result = std::make_shared<Candidate>();
   last_ = result;
   job_.emplace(loop_, load, [this, candidate, result, path](FileJob::Outcome outcome) {
-    *result = outcome ? std::move(*candidate) : Candidate{.error = describe(outcome.error(), path.value_or("the plan"))};
+    *result = outcome ? std::move(*candidate)
+                      : Candidate{.error = describe(outcome.error(), path.value_or("the plan"))};
     result->is_read = !path || !result->config || !result->config->rpki_file;
     if (!result->is_read) try_rpki_file(result);
   });

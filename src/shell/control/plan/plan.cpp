@@ -61,7 +61,8 @@ class Plan {
 
   void begin_forecast() {
     const auto judge = [&] {
-      conditional_ = routes_in_prospect(selection_, candidate_->config, candidate_->host, lost_slot());
+      conditional_ =
+          routes_in_prospect(selection_, candidate_->config, candidate_->host, lost_slot());
     };
     if (!run_if_memory_allows(judge)) throw CommandError{"there is not enough memory for a plan"};
     forecast_.emplace(router_, candidate_->config, std::bind_front(&Plan::move, this),
@@ -310,7 +311,7 @@ class Plan {
   std::size_t losses_shown_ = 0;
   Wording wording_;
   std::vector<std::size_t> taken_;  // moved routes, by the slot of their new neighbor
-  LiveRouteMap conditional_;  // what [[originate]] would make of the present routes
+  LiveRouteMap conditional_;        // what [[originate]] would make of the present routes
   bool is_told_ = false;
 };
 
@@ -330,8 +331,8 @@ Answer plan(const Router& router, const DaemonHooks& daemon, CandidateReader& re
   auto candidate =
       reader.read(path, router.settings().config, router.originator().live().from_host());
   return std::bind_front(
-      &Plan::advance,
-      std::make_unique<Plan>(router, daemon, std::move(candidate), std::move(lost), request.json, shows_all));
+      &Plan::advance, std::make_unique<Plan>(router, daemon, std::move(candidate), std::move(lost),
+                                             request.json, shows_all));
 }
 
 }  // namespace kestrel::control
