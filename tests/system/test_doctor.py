@@ -37,6 +37,10 @@ def wait_finding(kestrel: Kestrel, code: str) -> Record:
                     code)
 
 
+def wait_until_down(kestrel: Kestrel, speaker: Speaker) -> None:
+    wait_equal(lambda: kestrel.neighbor(speaker)["state"] == "established", False)
+
+
 def test_a_healthy_router_has_no_finding_after_a_start_a_reload_or_an_upgrade(
         network: Network) -> None:
     kestrel = Upgradable(network, hold_time=LONG)
@@ -126,7 +130,7 @@ def test_large_packets_that_are_lost_on_the_way_to_another_make(network: Network
             speaker.connect(kestrel)
             wait_for(has_timed_out_twice, "TCP to stall")
             speaker.send(wire.message(wire.NOTIFICATION, bytes([4, 0])))  # its hold timer
-            wait_for(lambda: kestrel.neighbor(speaker)["state"] != "established", "the end")
+            wait_until_down(kestrel, speaker)
             speaker.disconnect()
         assert codes(kestrel) == ["session_down", "large_packets_lost"]
 
@@ -156,7 +160,7 @@ def test_a_session_that_keeps_failing_and_one_without_its_bfd(network: Network) 
     assert codes(kestrel) == ["bfd_down"]
     for _ in range(3):
         speaker.disconnect()
-        wait_for(lambda: kestrel.neighbor(speaker)["state"] != "established", "the session to end")
+        wait_until_down(kestrel, speaker)
         speaker.connect(kestrel)
         kestrel.wait_established(speaker)
     assert codes(kestrel) == ["flapping_session", "bfd_down"]

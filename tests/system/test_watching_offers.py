@@ -51,10 +51,14 @@ def test_routes_that_come_by_catalog_are_told(network: Network) -> None:
     shop.add_neighbor(kestrel, "provider", bfd=False)
     kestrel.start()
     news = (record for record in watch(kestrel) if "prefix" in record)
-    for act, event in (shop.start, "offer"), (shop.kill, "offer_withdrawn"):
-        act()
+
+    def expect_for_each(event: str) -> None:
         told = [next(news) for _ in prefixes]
         assert {(one["event"], one["prefix"]) for one in told} == {(event, one) for one in prefixes}
+    shop.start()
+    expect_for_each("offer")
+    shop.kill()
+    expect_for_each("offer_withdrawn")
 
 
 def test_a_neighbors_paths_can_be_told_apart(network: Network) -> None:
