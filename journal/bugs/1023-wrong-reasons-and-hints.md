@@ -13,7 +13,7 @@
 | A draft of the main file could not be checked from another folder | `--draft` takes the main file too. |
 | The lab started 3,233 daemons on two cores, and then quoted an empty cause | It warns above 75 to a core, and quotes a cause only if there is one. |
 
-**Only the manual changed** for two more. A path that drops large packets now leads to `tcp_mss` in the table of errors. `watch` and `history` follow only the best route, so the manual sends a collector's user to MRT or BMP.
+Two more needed new commands. `doctor` names a path that drops large packets, and leads to `tcp_mss`. `watch --offers` shows a hijack that is not the best route, though `history` still follows only that.
 
 **A wrong guess:** The ROAs were first appended to `reason`. An existing test showed that programs may compare that with the reason in `show received`, so they have a field of their own.
 

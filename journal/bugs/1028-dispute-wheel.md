@@ -1,4 +1,4 @@
-# Policies without a stable state never settle (open)
+# Policies without a stable state never settle
 
 **Found by:** a model testing gray failures.
 
@@ -6,4 +6,6 @@
 
 **Cause:** The communities made a dispute wheel, which has no stable state in any BGP.
 
-**What is left:** It is a known issue, and promise 3 is unchanged. Nothing names the prefix yet.
+**Fix:** No router can settle it. Promise 3 now says that it needs a stable state, and `show churn` and `doctor` name the prefix.
+
+**Test:** `test_a_dispute_wheel_is_named` in `tests/system/test_doctor.py`.
