@@ -99,6 +99,7 @@ void Recipients::index() {
     };
     add_to_audiences(position, Entitlement{profile});
     include_if(profile.filter != nullptr, masks_.filtered);
+    include_if(recipients_[position].takes_catalogs, masks_.taking_catalogs);
     include_if(profile.depends_on_prefix() || profile.reads_labels(), masks_.discerning);
     const auto kind = std::ranges::find_if(kinds_, [&](SlotMask members) {
       return recipients_[lowest_bit(members)].profile.encodes_like(profile);
@@ -108,13 +109,10 @@ void Recipients::index() {
   masks_.plain_external = masks_.all & ~(masks_.internal | masks_.clients | masks_.filtered);
 }
 
-SharedRules& Recipients::rules() const {
-  if (!rules_) [[unlikely]] {
-    rules_ = std::make_shared<SharedRules>();
-    for (const unsigned position : SetBits{masks_.all & ~masks_.clients})
-      rules_->add(position, recipients_[position].profile);
-  }
-  return *rules_;
+void Recipients::gather_rules() const {
+  rules_ = std::make_shared<SharedRules>();
+  for (const unsigned position : SetBits{masks_.all})
+    rules_->add(position, recipients_[position].profile);
 }
 
 void Recipients::add_to_audiences(unsigned position, const Entitlement& its) {
