@@ -6,6 +6,7 @@
 #   make test            all the tests, or only some PARTS
 #   make test-sanitized  the same under AddressSanitizer and UndefinedBehaviorSanitizer
 #   make test-threads    the tests of threaded code under ThreadSanitizer
+#   make test-vm         TCP-AO, VRFs, bonds and tunnels, on a newer kernel in QEMU
 #   make fuzz            each parser under libFuzzer, for FUZZ_SECONDS (10)
 #   make install         the programs, the systemd unit and the manual, in /usr/local
 #   make package         the same as a Debian package, build/kestrel_*.deb
@@ -35,7 +36,7 @@ sources = $(wildcard $(shell git ls-files --cached --others --exclude-standard -
 
 .PHONY: all demo install package check test $(ALL_PARTS:%=test-%) \
   test-programs test-sanitized test-programs-sanitized \
-  test-threads test-programs-threads fuzzers fuzz lint format clean
+  test-threads test-programs-threads test-vm fuzzers fuzz lint format clean
 .NOTPARALLEL:
 
 all:
@@ -81,6 +82,10 @@ test-alone: test-programs
 
 test-large: test-programs
 	$(SYSTEM_TESTS) -m large
+
+test-vm: all
+	@$(NEED) test vm
+	KESTREL_BUILD=$(abspath $(BUILD)) tests/system/vm/run.sh tests/system/vm tests/system/sessions/test_keys.py
 
 check: CONFIGURE += -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 check: test-programs

@@ -38,7 +38,7 @@ LONGEST_DESCRIPTION = 255
 LONGEST_MACRO = 10_000  # far below what a command line can hold
 LONGEST_PREFIX = {4: 24, 6: 48}
 LONGEST_RESTART = 365 * 86_400
-PASSWORD_KEYS = {"password", "password_file"}
+PASSWORD_KEYS = {"password", "password_file", "keys"}
 QUERY_BYTES = 1 << 30  # for about four million prefixes
 QUERY_SECONDS = 600
 QUERIES_AT_ONCE = 4
@@ -769,7 +769,7 @@ def bound_by_its_list(session: Table) -> Table:
 
 
 def overridden(session: Table, overrides: Mapping[str, Table]) -> Table:
-    """Either key for a password replaces either of an earlier layer's, as in the daemon."""
+    """Any way of signing replaces that of an earlier layer's, as in the daemon."""
     for keys in (overrides.get(f"AS{session['asn']}", {}), overrides.get(session["address"], {})):
         replaced = PASSWORD_KEYS if PASSWORD_KEYS & keys.keys() else set()
         session = {key: value for key, value in session.items() if key not in replaced} | keys

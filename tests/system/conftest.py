@@ -1,6 +1,7 @@
 """Fixtures of the system tests, which drive real programs over real sockets."""
 
 import gc
+import os
 import resource
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,6 +12,9 @@ import pytest
 from harness.network import Network, enter_user_namespace, keep_temporary_files_in_memory
 from harness.paths import REPOSITORY, SANITIZED
 from harness.schedule import LongestFirst, name_of, read_durations, record_durations
+
+IN_VM = "KESTREL_IN_VM" in os.environ  # see vm/run.sh
+collect_ignore = [] if IN_VM else ["vm"]
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -27,7 +31,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_configure(config: pytest.Config) -> None:
     # Only a process without threads may do this. Parallel workers inherit it from their parent.
     if not hasattr(config, "workerinput"):
-        enter_user_namespace()
+        if not IN_VM:  # `ip vrf exec` needs the real root
+            enter_user_namespace()
         keep_temporary_files_in_memory()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))

@@ -11,6 +11,7 @@
 #include "core/base/address.hpp"
 #include "core/base/attributes.hpp"
 #include "core/base/time.hpp"
+#include "core/config/key_chain.hpp"
 #include "core/config/origination.hpp"
 #include "core/config/server.hpp"
 #include "core/policy/control_communities.hpp"
@@ -29,7 +30,7 @@ inline constexpr std::size_t max_list_entries = 16'000'000;  // originated, or i
 // By default we only help a neighbor that restarts, and only within promise 2.
 enum class GracefulRestart : std::uint8_t { off, by_default, on };
 
-// What a session was opened with. A change to any of it resets the session.
+// What a session was opened with. A change to it resets the session, but for a rollover of keys.
 struct SessionConfig {
   Address address;
   std::uint16_t port = bgp_port;
@@ -45,6 +46,7 @@ struct SessionConfig {
   std::optional<Seconds> send_hold_time;  // RFC 9687; else it follows from the hold time
   PerFamily<bool> families{true, true};
   std::string password;          // TCP MD5; never shown or logged
+  KeyChain keys;                 // TCP-AO, in its place
   bool ttl_security = false;     // RFC 5082
   bool negotiates_meds = false;  // offer the capability that says who reflects; docs/paths.md
   bool route_groups = true;      // offer catalogs; docs/catalogs.md
@@ -57,6 +59,7 @@ struct SessionConfig {
   [[nodiscard]] int segment_size() const {
     return tcp_mss.value_or(address.is_loopback() ? 0 : 9176);
   }
+  [[nodiscard]] bool is_signed() const { return !password.empty() || !keys.empty(); }
   [[nodiscard]] bool learns_asn() const { return asn == Asn{}; }
   [[nodiscard]] bool admits(Asn theirs) const {
     const auto has_it = [&](NumberRange span) { return span.contains(std::to_underlying(theirs)); };

@@ -29,6 +29,7 @@ std::string changed_keys(const Config& running, const Config& candidate, const S
   compare("send_hold_time", &SessionConfig::send_hold_time);
   compare("families", &SessionConfig::families);
   compare("password", &SessionConfig::password);
+  if (old.keys != next.keys && !can_roll_over(old.keys, next.keys)) keys.emplace_back("keys");
   compare("tcp_mss", &SessionConfig::tcp_mss);
   compare("ttl_security", &SessionConfig::ttl_security);
   if ((old.graceful_restart == GracefulRestart::on) !=
@@ -63,6 +64,8 @@ SessionFate fate_of(const Config& running, const Config& candidate, const Neighb
   } else if (neighbor.evades_log_of(candidate)) {
     fate.kind = reset;
     fate.reason = "[mrt] needs UPDATEs in place of catalogs";
+  } else if (old.keys != next.session.keys) {
+    fate.reason = "its keys roll over";
   }
   if (old.address != next.session.address || old.asn != next.session.asn ||
       (neighbor.is_established() && !next.session.admits(neighbor.asn())))

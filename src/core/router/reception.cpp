@@ -37,7 +37,8 @@ void Reception::accepted(ConnectionId id, const Link& link, Instant now) {
     if (callers_.size() >= most_unidentified_callers + roster_.all().size()) {
       refuse_oldest("too many connections have sent no OPEN", now);
     }
-    callers_.push_back({id, link, now + caller_wait, candidates[0]->config().session.password});
+    const SessionConfig& terms = candidates[0]->config().session;
+    callers_.push_back({id, link, now + caller_wait, terms.password, terms.keys});
   }
 }
 
@@ -63,6 +64,8 @@ void Reception::received(ConnectionId id, Bytes bytes, Instant now) {
            now);
   } else if (candidates[0]->config().session.password != caller.password) {
     refuse(id, caller.link, "the password has changed since it called", now);
+  } else if (candidates[0]->config().session.keys != caller.keys) {
+    refuse(id, caller.link, "the keys have changed since it called", now);
   } else if (candidates[0]->session().accept(id, caller.link, now)) {
     candidates[0]->receive(id, caller.input.bytes(), now);
   } else {

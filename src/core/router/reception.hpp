@@ -28,6 +28,7 @@ class Reception {
     Link link;
     Instant deadline;
     std::string password;  // that it was held to when it called
+    KeyChain keys;         // likewise
     Buffer input;
   };
 

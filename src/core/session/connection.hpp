@@ -61,6 +61,7 @@ class Connection {
   [[nodiscard]] bool is_mid_message() const { return input_.size() > marker_size; }
   // Ask before blaming the neighbor for a silence, since it may be we who were paused.
   [[nodiscard]] bool has_unread() const { return host_.health(id).has_unread; }
+  [[nodiscard]] std::optional<std::uint8_t> key_in_use() const { return host_.key_in_use(id); }
   void release_buffer();
 
   // Starts the hold and send hold timers. Zero stops them.

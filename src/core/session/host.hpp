@@ -79,6 +79,11 @@ class Host {
   virtual ConnectionId dial(const SessionConfig& neighbor) = 0;
   // Gives an accepted connection the neighbor's socket options. False if it does not meet them.
   virtual bool adopt(ConnectionId connection, const SessionConfig& neighbor) = 0;
+  // Gives a connection that had the `earlier` keys the neighbor's, and asks for the preferred one.
+  virtual void change_keys(ConnectionId /*connection*/, const KeyChain& /*earlier*/,
+                           const SessionConfig& /*neighbor*/) {}
+  // The send_id of the key that signs our segments.
+  virtual std::optional<std::uint8_t> key_in_use(ConnectionId /*connection*/) { return {}; }
   // Returns how many bytes were taken. After a short write, Router::writable() follows once there
   // is room again.
   virtual std::size_t write(ConnectionId connection, Bytes bytes) = 0;

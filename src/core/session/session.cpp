@@ -214,6 +214,7 @@ void Session::reconfigure(Speaker self, const SessionConfig& config, bool passiv
       fail(*connection, {ErrorCode::configuration_changed}, now);
   }
   if (can_go_on_with(self, config)) {
+    if (config.keys != config_.keys) roll_keys_over(config, now);
     config_ = config;
     tell_whether_we_reflect(now);
     return;
@@ -241,7 +242,20 @@ bool Session::can_go_on_with(Speaker self, SessionConfig config) const {
   if (config.graceful_restart != GracefulRestart::on &&
       config_.graceful_restart != GracefulRestart::on)
     config.graceful_restart = config_.graceful_restart;
+  if (can_roll_over(config_.keys, config.keys)) config.keys = config_.keys;
   return self == self_ && config == config_;
+}
+
+void Session::roll_keys_over(const SessionConfig& next, Instant now) {
+  keys_tried_ = 0;
+  for (const Connection* connection : {outbound_.get(), inbound_.get()}) {
+    if (connection != nullptr) host_.change_keys(connection->id, config_.keys, next);
+  }
+  // Only a segment tells the neighbor which key we ask for.
+  if (established_ != nullptr && established_->agreement.hold_time != Duration::zero()) {
+    established_->keepalive_due =
+        std::min(established_->keepalive_due, std::max(now, last_keepalive_ + Seconds{1}));
+  }
 }
 
 bool Session::request_refresh(Instant now) {

@@ -164,6 +164,8 @@ class Session {
   std::unique_ptr<Connection> add_connection(ConnectionId id);
   [[nodiscard]] bool may_dial(Instant now) const;
   void dial(Instant now);
+  [[nodiscard]] SessionConfig terms_of_next_call();
+  void roll_keys_over(const SessionConfig& next, Instant now);
   void send_open(Connection& connection, const Link& link, Instant now);
   void send_keepalive(Connection& connection, Instant now);
   void tell_whether_we_reflect(Instant now);
@@ -203,6 +205,7 @@ class Session {
   bool is_call_eager_ = false;   // the latest is one of those
   Instant awaited_until_;        // by a neighbor that may hold our stale routes
   unsigned unanswered_dials_ = 0;
+  unsigned keys_tried_ = 0;          // since a call was last answered
   bool is_call_unanswered_ = false;  // our OPEN is out on it. This outlasts an upgrade
   Instant refuse_until_;
   std::optional<Seconds> restart_time_;

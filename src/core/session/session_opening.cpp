@@ -80,6 +80,7 @@ void Session::connected(ConnectionId id, const Link& link, Instant now) {
     drop(*connection, {}, Weight::none, now);
     return;
   }
+  if (std::exchange(keys_tried_, 0) > 1) host_.change_keys(id, config_.keys, config_);
   send_open(*connection, link, now);
 }
 
@@ -87,6 +88,13 @@ SessionConfig Session::terms() const {
   SessionConfig terms = config_;
   if (longer_hold_time_ && listener_.may_lengthen_hold_time()) terms.hold_time = *longer_hold_time_;
   return terms;
+}
+
+// A neighbor ignores a call that is signed with a key that it lacks, so each key gets its turn.
+SessionConfig Session::terms_of_next_call() {
+  SessionConfig call = terms();
+  if (!call.keys.empty()) std::swap(call.keys.front(), call.keys[keys_tried_++ % call.keys.size()]);
+  return call;
 }
 
 std::optional<std::string> Session::concede(const Agreement& refused, const Notification& refusal) {
@@ -146,10 +154,10 @@ void Session::dial(Instant now) {
     drop(*outbound_, "connect: no answer", Weight::failed_dial, now);
     // A host whose daemon is restarting refuses the call, but without a signature or GTSM's TTL.
     // A passive neighbor may be behind a firewall that drops every call.
-    if (!inbound_ && !passive_ && terms().password.empty() && !terms().ttl_security)
+    if (!inbound_ && !passive_ && !terms().is_signed() && !terms().ttl_security)
       listener_.given_up("it does not answer our call");
   }
-  outbound_ = add_connection(host_.dial(terms()));
+  outbound_ = add_connection(host_.dial(terms_of_next_call()));
   is_call_eager_ = now + eager_retry < eager_until_;
   dial_at_ = now + (is_call_eager_ ? eager_retry : jittered(connect_retry));
   waits_for_path_ = true;

@@ -16,7 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto included_keys =
-    std::to_array<std::string_view>({"neighbor", "group", "policy", "prefix_list"});
+    std::to_array<std::string_view>({"neighbor", "group", "key", "policy", "prefix_list"});
 
 // A missing folder is an error, since taking it for an empty one would remove its neighbors.
 std::set<fs::path> files_named_by(const Value& value) {
@@ -73,7 +73,7 @@ std::size_t merge(toml::table& root, toml::table included) {
   for (auto&& [key, node] : included) {
     if (std::ranges::count(included_keys, key.str()) == 0) {
       Value{node, std::string{key.str()}}.fail(
-          "an included file may define only neighbors, groups, policies and prefix lists");
+          "an included file may define only neighbors, groups, keys, policies and prefix lists");
     }
     if (const toml::array* list = node.as_array()) count += list->size();
     if (const toml::table* named = node.as_table()) count += named->size();

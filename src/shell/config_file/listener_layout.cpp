@@ -8,11 +8,11 @@ namespace kestrel {
 namespace {
 
 // They fit the smallest default of net.core.optmem_max, which is 20 KiB.
-constexpr std::size_t keys_for_a_socket = 128;
+constexpr std::size_t passwords_for_a_socket = 128;
 
 struct Terms {
   int segment_size = 0;
-  std::string password;
+  ListenerLayout::Secret secret;
 };
 using Callers = std::map<Prefix, Terms>;
 
@@ -29,7 +29,7 @@ Callers callers_in(const std::vector<NeighborConfig>& neighbors, Family family) 
     Terms& terms = callers[place];
     if (terms.segment_size == 0 || (size != 0 && size < terms.segment_size))
       terms.segment_size = size;
-    if (!session.password.empty()) terms.password = session.password;
+    if (session.is_signed()) terms.secret = {session.password, session.keys};
   }
   return callers;
 }
@@ -46,17 +46,35 @@ Address address_after(const Prefix& prefix) {
   return {prefix.family(), bytes};
 }
 
+// In passwords. A TCP-AO key takes the room of two.
+std::size_t room_for(const ListenerLayout::Secret& secret) {
+  return secret.password.empty() ? 2 * secret.keys.size() : 1;
+}
+
+// Of overlapping prefixes, Linux takes the narrowest one's password, but the TCP-AO keys of all.
+bool can_join(const ListenerLayout::Secrets& held, const Prefix& callers,
+              const ListenerLayout::Secret& secret) {
+  std::size_t room = room_for(secret);
+  if (room == 0 || held.contains(callers)) return true;
+  for (const auto& [others, theirs] : held) {
+    const bool is_overlap = others.contains(callers) || callers.contains(others);
+    if (is_overlap && !(secret.keys.empty() && theirs.keys.empty())) return false;
+    room += room_for(theirs);
+  }
+  return room <= passwords_for_a_socket;
+}
+
 std::size_t place_on_a_socket(const Prefix& callers, const Terms& terms,
                               std::vector<ListenerLayout::Socket>& sockets) {
   auto socket = std::find_if(sockets.rbegin(), sockets.rend(), [&](const auto& candidate) {
     return candidate.segment_size == terms.segment_size &&
-           (terms.password.empty() || candidate.passwords.size() < keys_for_a_socket);
+           can_join(candidate.secrets, callers, terms.secret);
   });
   if (socket == sockets.rend()) {
     sockets.push_back({.segment_size = terms.segment_size});
     socket = sockets.rbegin();
   }
-  if (!terms.password.empty()) socket->passwords[callers] = terms.password;
+  if (room_for(terms.secret) > 0) socket->secrets[callers] = terms.secret;
   return sockets.rend() - socket - 1;
 }
 

@@ -9,13 +9,20 @@
 namespace kestrel {
 
 // The sockets that share a listening port, and whose calls each answers. Linux gives a socket one
-// segment size, and room for only so many TCP MD5 keys. Most routers need just one socket.
+// segment size, and room for only so many secrets. Most routers need just one socket.
 struct ListenerLayout {
-  using Passwords = std::map<Prefix, std::string>;
+  // One of the two, or neither.
+  struct Secret {
+    std::string password;
+    KeyChain keys;
+
+    bool operator==(const Secret&) const = default;
+  };
+  using Secrets = std::map<Prefix, Secret>;
 
   struct Socket {
     int segment_size = 0;
-    Passwords passwords;
+    Secrets secrets;
 
     bool operator==(const Socket&) const = default;
   };

@@ -23,6 +23,7 @@ constexpr auto file_keys = std::to_array<std::string_view>({
     "neighbor",
     "originate",
     "group",
+    "key",
     "policy",
     "prefix_list",
     "rpki",

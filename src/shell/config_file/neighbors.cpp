@@ -6,6 +6,7 @@
 
 #include "core/wire/open.hpp"
 #include "shell/config_file/filters.hpp"
+#include "shell/config_file/key_chains.hpp"
 #include "shell/config_file/listener_layout.hpp"
 #include "shell/config_file/password.hpp"
 #include "shell/config_file/route_server.hpp"
@@ -38,6 +39,7 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "families",
     "password",
     "password_file",
+    "keys",
     "tcp_mss",
     "ttl_security",
     "route_groups",
@@ -170,7 +172,6 @@ SessionConfig read_session(const Section& neighbor, Asn own_asn, const SessionCo
     }
   }
   if (const auto value = neighbor.find("families")) session.families = read_families(*value);
-  session.password = read_password(neighbor);
   if (const auto value = neighbor.find("tcp_mss"))
     session.tcp_mss = value->number<std::uint16_t>(88, 32'767);  // Linux's bounds
   session.graceful_restart = read_graceful_restart(neighbor, defaults.graceful_restart);
@@ -226,8 +227,10 @@ std::string read_name(const Value& value) {
   return name;
 }
 
-NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionConfig& defaults) {
+NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionConfig& defaults,
+                             const Named<KeyChain>& chains) {
   NeighborConfig neighbor{.session = read_session(section, own_asn, defaults)};
+  read_signing(section, chains, neighbor.session);
   if (const auto value = section.find("name")) neighbor.name = read_name(*value);
   if (const auto value = section.find("description")) {
     neighbor.description = read_text(*value, longest_description);
@@ -294,15 +297,19 @@ void check_listeners(const std::vector<NeighborConfig>& neighbors,
                      const std::vector<Section>& sections) {
   for (const Family family : all_families) {
     const auto first = std::ranges::find_if(neighbors, [&](const NeighborConfig& neighbor) {
-      return neighbor.session.tcp_mss && neighbor.session.address.family() == family;
+      const SessionConfig& session = neighbor.session;
+      return (session.tcp_mss || !session.keys.empty()) && session.address.family() == family;
     });
     const std::size_t most = ListenerLayout::most_spans[family];
     if (first == neighbors.end() || ListenerLayout::of(neighbors, family).spans.size() < most)
       continue;
-    sections[first - neighbors.begin()].require("tcp_mss").fail(
-        fmt::format("divides the {} neighbors into more than {} runs of addresses; give adjacent "
-                    "ones the same value",
-                    to_string(family), most));
+    const bool is_size = first->session.tcp_mss.has_value();
+    sections[first - neighbors.begin()]
+        .require(is_size ? "tcp_mss" : "keys")
+        .fail(fmt::format("divides the {} neighbors into more than {} runs of addresses; {}",
+                          to_string(family), most,
+                          is_size ? "give adjacent ones the same value"
+                                  : "use fewer keys, or fewer neighbors inside a signed range"));
   }
 }
 
@@ -341,6 +348,7 @@ std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& r
   const Named<Section> groups{file, "group", [](const Value& value) {
                                 return value.section(Keys{neighbor_keys}.subspan(own_key_count));
                               }};
+  const Named<KeyChain> chains{file, "key", read_key_chain};
   const std::vector<Value> sources = file.items("neighbor");
   if (sources.size() > max_neighbors) {
     sources[max_neighbors].fail(fmt::format("more than {} neighbors", max_neighbors));
@@ -351,7 +359,7 @@ std::vector<NeighborConfig> read_neighbors(const Section& file, const Section& r
   for (const Value& source : sources) {
     Section& section = sections.emplace_back(source.section(neighbor_keys));
     if (const auto group = section.find("group")) section.inherit(groups.at(*group));
-    neighbors.push_back(read_neighbor(section, config.asn, defaults));
+    neighbors.push_back(read_neighbor(section, config.asn, defaults, chains));
     neighbors.back().is_hold_time_default = !section.find("hold_time") && !router.find("hold_time");
   }
   name_and_tell_apart(neighbors, sources);

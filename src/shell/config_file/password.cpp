@@ -8,9 +8,11 @@
 namespace kestrel::config {
 namespace {
 
-constexpr std::size_t longest_password = 80;  // Linux's TCP_MD5SIG_MAXKEYLEN
+constexpr std::size_t longest_password = 80;  // Linux's TCP_MD5SIG_MAXKEYLEN and TCP_AO_MAXKEYLEN
 
-std::string read_password_file(const Value& value) {
+}  // namespace
+
+std::string read_secret_file(const Value& value) {
   const std::filesystem::path path = value.path();
   std::string key = value.blaming([&] { return TextFile{path}.read_all(1 << 20); });
   // What an editor does not show is no part of the key.
@@ -25,17 +27,26 @@ std::string read_password_file(const Value& value) {
   return key;
 }
 
-}  // namespace
-
-// Either key of a neighbor's own replaces either of its group's.
-std::string read_password(const Section& neighbor) {
-  const auto text = neighbor.find("password");
-  const auto file = neighbor.find("password_file");
+// Any of the three that is a neighbor's own replaces any of its group's.
+void read_signing(const Section& neighbor, const Named<KeyChain>& chains, SessionConfig& session) {
+  constexpr auto ways = std::to_array<std::string_view>({"password", "password_file", "keys"});
   const toml::table& own = *neighbor.value().node().as_table();
-  if (text && file && own.contains("password") == own.contains("password_file"))
-    file->fail("cannot be given together with \"password\"");
-  if (file && !own.contains("password")) return read_password_file(*file);
-  return text ? read_text(*text, longest_password) : "";
+  const bool has_own = std::ranges::any_of(ways, [&](auto way) { return own.contains(way); });
+  std::string_view chosen;
+  for (const std::string_view way : ways) {
+    const auto value = neighbor.find(way);
+    if (!value || own.contains(way) != has_own) continue;
+    if (!chosen.empty()) value->fail(fmt::format("cannot be given together with \"{}\"", chosen));
+    chosen = way;
+  }
+  if (chosen.empty()) return;
+  const Value value = neighbor.require(chosen);
+  if (chosen == "keys") {
+    session.keys = chains.at(value);
+  } else {
+    session.password =
+        chosen == "password" ? read_text(value, longest_password) : read_secret_file(value);
+  }
 }
 
 }  // namespace kestrel::config

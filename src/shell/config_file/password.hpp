@@ -1,10 +1,13 @@
 #pragma once
 
+#include "core/config/config.hpp"
 #include "shell/config_file/section.hpp"
 
 namespace kestrel::config {
 
-// A neighbor's TCP MD5 key, from `password` or `password_file`. Empty if it has none.
-std::string read_password(const Section& neighbor);
+// The one line of the file that the value names.
+std::string read_secret_file(const Value& value);
+// What signs a neighbor's segments: `password`, `password_file`, `keys`, or nothing.
+void read_signing(const Section& neighbor, const Named<KeyChain>& chains, SessionConfig& session);
 
 }  // namespace kestrel::config

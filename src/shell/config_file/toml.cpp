@@ -75,6 +75,8 @@ toml::table parse_toml(std::string_view text, const std::filesystem::path& path)
     } else if (words.contains("password")) {
       // The parser's message may quote part of it.
       problem = "not valid TOML; a password goes in quotes, in single ones if it has a backslash";
+    } else if (words.contains("secret")) {
+      problem = "not valid TOML; secret_file takes the name of a file, in quotes";
     } else if (problem.contains("value type") || problem.contains("floating-point")) {
       problem += "; words and addresses go in quotes";
     }

@@ -51,8 +51,10 @@ void read_range(const Section& section, const Value& value, NeighborConfig& neig
     value.fail("cannot be link-local; give each link a neighbor with only \"interface\"");
   }
   if (range->address().is_multicast()) value.fail("must hold the addresses of routers");
-  if (range->address().unmapped() != range->address() && !neighbor.session.password.empty())
-    value.fail("is IPv4-mapped, which cannot have a password; write it as an IPv4 prefix");
+  if (range->address().unmapped() != range->address() && neighbor.session.is_signed())
+    value.fail("is IPv4-mapped, which cannot have a password or keys; write it as an IPv4 prefix");
+  if (range->address().is_unspecified() && range->length() > 0 && !neighbor.session.keys.empty())
+    value.fail("starts at the address zero, where Linux allows TCP-AO keys only for /0");
   for (const std::string_view key : {"address", "name", "id", "interface"}) {
     forbid(section, key, "names one neighbor, so it cannot go with \"range\"");
   }
@@ -71,7 +73,7 @@ void read_unnumbered(const Section& section, NeighborConfig& neighbor) {
     section.value().fail(
         R"("address" is required, or else "range", or "interface" for an unnumbered link)");
   }
-  for (const std::string_view key : {"password", "password_file", "local_address"}) {
+  for (const std::string_view key : {"password", "password_file", "keys", "local_address"}) {
     forbid(section, key, "needs the neighbor's \"address\", which may be link-local");
   }
   neighbor.is_unnumbered = true;
@@ -82,6 +84,7 @@ void read_unnumbered(const Section& section, NeighborConfig& neighbor) {
 // Why two neighbors behind one address cannot both be served, if so.
 std::optional<std::string_view> conflict(const SessionConfig& one, const SessionConfig& other) {
   if (one.password != other.password) return "the kernel keeps one password for an address";
+  if (one.keys != other.keys) return "the kernel keeps one set of keys for an address";
   if (one.interface != other.interface) return std::nullopt;
   if (one.local_address && other.local_address && one.local_address != other.local_address) {
     return std::nullopt;
@@ -98,9 +101,9 @@ std::optional<std::string_view> conflict(const NeighborConfig& range, const Neig
     return "a caller from there would have the same name";
   }
   const Prefix place = other.range.value_or(Prefix::host(other.session.address));
-  if (!other.is_unnumbered && range.range->contains(place) && !range.session.password.empty() &&
-      other.session.password.empty()) {
-    return "the kernel would demand that range's password, so this neighbor needs one too";
+  if (!other.is_unnumbered && range.range->contains(place) && range.session.is_signed() &&
+      !other.session.is_signed()) {
+    return "the kernel would demand that range's password or key, so this neighbor needs one too";
   }
   return std::nullopt;
 }

@@ -7,6 +7,7 @@ namespace kestrel {
 std::optional<std::string> Daemon::obstacle_to_upgrade() const {
   if (stop_signals_ > 0) return "the daemon is stopping";
   if (reloader_.is_busy()) return "a reload is under way";
+  if (host_.is_changing_keys()) return "old TCP-AO keys are still being removed";
   // An exec waits for a thread that is stuck on a disk.
   if (FileJob::is_any_running()) return "a file is still being read";
   if (kernel_.is_warming_up()) return "the kernel is being filled for the first time";

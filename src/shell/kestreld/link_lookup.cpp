@@ -12,6 +12,7 @@
 #include "shell/io/log.hpp"
 #include "shell/io/socket_address.hpp"
 #include "shell/io/system_error.hpp"
+#include "shell/io/tcp_ao.hpp"
 
 namespace kestrel {
 namespace {
@@ -133,8 +134,15 @@ bool has_namesake_elsewhere(const SessionConfig& neighbor, const Config& config)
          });
 }
 
-std::vector<std::string> warnings_of_absent_interfaces(const Config& config) {
+std::vector<std::string> warnings_of_what_the_host_lacks(const Config& config) {
   std::vector<std::string> warnings;
+  const auto keyed = std::ranges::find_if(config.neighbors, [](const NeighborConfig& neighbor) {
+    return neighbor.enabled && !neighbor.session.keys.empty();
+  });
+  if (keyed != config.neighbors.end() && !tcp_ao::is_supported()) {
+    warnings.push_back(fmt::format("neighbor {}: {}, so every session with keys stays closed",
+                                   keyed->name, tcp_ao::unsupported));
+  }
   std::set<std::string_view> seen;
   for (const NeighborConfig& neighbor : config.neighbors) {
     const std::string& name = neighbor.session.interface;

@@ -42,7 +42,7 @@ class LinkLookup {
   kernel::Netlink netlink_;  // kept open, since descriptors may have run out when it is needed
 };
 
-// One for each neighbor's `interface` that the host lacks. That is no error, as it may come later.
-std::vector<std::string> warnings_of_absent_interfaces(const Config& config);
+// One for each neighbor's `interface` that it lacks, which may come later, and one for TCP-AO.
+std::vector<std::string> warnings_of_what_the_host_lacks(const Config& config);
 
 }  // namespace kestrel

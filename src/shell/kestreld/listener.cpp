@@ -7,6 +7,7 @@
 
 #include "shell/io/system_error.hpp"
 #include "shell/io/tcp.hpp"
+#include "shell/io/tcp_ao.hpp"
 #include "shell/kestreld/tcp_options.hpp"
 
 namespace kestrel {
@@ -52,6 +53,19 @@ void steer_calls(int socket, const std::vector<ListenerLayout::Span>& spans) {
 
 void allow_sharing(int socket) { set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1); }
 
+// Without TCP-AO in the kernel, others can still call, and TcpHost::adopt() turns these away.
+void demand(int socket, const Prefix& callers, const ListenerLayout::Secret& secret) {
+  if (!secret.password.empty()) set_password(socket, callers, secret.password);
+  for (const TcpKey& key : secret.keys) {
+    if (tcp_ao::is_supported()) tcp_ao::add_key(socket, callers, key);
+  }
+}
+
+void stop_demanding(int socket, const Prefix& callers, const ListenerLayout::Secret& secret) {
+  if (!secret.password.empty()) set_password(socket, callers, {});
+  for (const TcpKey& key : secret.keys) tcp_ao::remove_from_listener(socket, callers, key);
+}
+
 }  // namespace
 
 Listener::Listener(EventLoop& loop, const Endpoint& endpoint, unsigned link,
@@ -60,7 +74,7 @@ Listener::Listener(EventLoop& loop, const Endpoint& endpoint, unsigned link,
       endpoint_{endpoint},
       link_{link},
       on_accepted_{std::move(on_accepted)},
-      first_keys_{layout.sockets.front().passwords} {
+      first_secrets_{layout.sockets.front().secrets} {
   complete(layout);
 }
 
@@ -70,11 +84,11 @@ void Listener::change_to(const ListenerLayout& layout) {
   sockets_.erase(std::next(sockets_.begin()), sockets_.end());
   const int first = sockets_.front().descriptor();
   const ListenerLayout::Socket& terms = layout.sockets.front();
-  for (const auto& [callers, password] : std::exchange(first_keys_, terms.passwords)) {
-    if (!terms.passwords.contains(callers)) set_password(first, callers, {});
-  }
-  for (const auto& [callers, password] : terms.passwords) set_password(first, callers, password);
-  shutdown(first, SHUT_RD);  // which keeps the keys, but clears the segment size
+  checked(listen(first, SOMAXCONN), "listen");  // a failed change may have left it closed
+  for (const auto& [callers, secret] : std::exchange(first_secrets_, terms.secrets))
+    stop_demanding(first, callers, secret);
+  shutdown(first, SHUT_RD);  // which clears the segment size
+  for (const auto& [callers, secret] : terms.secrets) demand(first, callers, secret);
   set_segment_size(first, terms.segment_size);
   checked(listen(first, SOMAXCONN), "listen");
   complete(layout);
@@ -97,8 +111,7 @@ void Listener::add_socket(const ListenerLayout::Socket& terms) {
     throw_errno("SO_BINDTOIFINDEX");
   set_segment_size(socket.get(), terms.segment_size);
   // Before listening, so that no unsigned connection can slip in.
-  for (const auto& [callers, password] : terms.passwords)
-    set_password(socket.get(), callers, password);
+  for (const auto& [callers, secret] : terms.secrets) demand(socket.get(), callers, secret);
   if (!begin_listen(socket, endpoint_)) {
     const int error = errno;
     const char* hint = error == EACCES ? " (a port below 1024 needs CAP_NET_BIND_SERVICE)" : "";

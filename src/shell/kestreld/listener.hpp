@@ -36,7 +36,7 @@ class Listener {
   Acceptor::Handler on_accepted_;
   std::list<Acceptor> sockets_;
   ListenerLayout layout_;                 // empty if a change has failed half way
-  ListenerLayout::Passwords first_keys_;  // all that the first socket may have
+  ListenerLayout::Secrets first_secrets_;  // all that the first socket may have
 };
 
 }  // namespace kestrel

@@ -8,6 +8,7 @@
 #include "shell/io/main_thread.hpp"
 #include "shell/io/system_error.hpp"
 #include "shell/io/tcp.hpp"
+#include "shell/io/tcp_ao.hpp"
 #include "shell/kestreld/tcp_options.hpp"
 
 namespace kestrel {
@@ -26,7 +27,7 @@ FileDescriptor start_connecting(const SessionConfig& neighbor, const Config& con
   FileDescriptor socket = open_bgp_socket(neighbor.address.family());
   set_neighbor_options(socket.get(), neighbor);
   set_segment_size(socket.get(), neighbor.segment_size());
-  if (!neighbor.password.empty()) set_password(socket.get(), neighbor.address, neighbor.password);
+  set_signatures(socket.get(), neighbor);
   const unsigned interface =
       neighbor.interface.empty() ? 0 : if_nametoindex(neighbor.interface.c_str());
   if (has_namesake_elsewhere(neighbor, config)) {
@@ -91,12 +92,26 @@ bool TcpHost::adopt(ConnectionId connection, const SessionConfig& neighbor) {
       }
       return false;
     }
+    if (!neighbor.keys.empty()) tcp_ao::ask_for(socket, neighbor.keys.front());
     set_neighbor_options(socket, neighbor);
     return true;
   } catch (const std::system_error& error) {
-    log(fmt::format("accept: {}", error.what()));
+    if (refusals_.allow(Clock::now())) {
+      log(fmt::format("refused a connection from {}: {}", to_string(neighbor.address),
+                      error.what()));
+    }
     return false;
   }
+}
+
+void TcpHost::change_keys(ConnectionId connection, const KeyChain& earlier,
+                          const SessionConfig& neighbor) {
+  if (const Socket* socket = find(connection))
+    rollovers_.begin(connection, socket->descriptor.get(), earlier, neighbor);
+}
+
+std::optional<std::uint8_t> TcpHost::key_in_use(ConnectionId connection) {
+  return tcp_ao::key_in_use(find(connection)->descriptor.get());
 }
 
 // An error counts as a short write; the next round's read reports it.
@@ -138,6 +153,7 @@ void TcpHost::write_last(ConnectionId connection, Bytes bytes) {
 void TcpHost::close(ConnectionId connection) {
   Socket* socket = find(connection);
   if (socket == nullptr) return;
+  rollovers_.forget(connection);
   socket->watch.reset();
   socket->covered.reset();
   if (socket->has_written) {
@@ -237,6 +253,7 @@ void TcpHost::read(ConnectionId id) {
     return;
   }
   router_->closed(id, cause_of_end(count < 0 ? errno : socket->write_error), Clock::now());
+  rollovers_.forget(id);
   sockets_.erase(id);
 }
 

@@ -9,6 +9,7 @@
 #include "core/router/router.hpp"
 #include "shell/io/event_loop.hpp"
 #include "shell/kestreld/closing_sockets.hpp"
+#include "shell/kestreld/key_rollovers.hpp"
 #include "shell/kestreld/link_lookup.hpp"
 #include "shell/kestreld/memory_guard.hpp"
 #include "shell/kestreld/read_queue.hpp"
@@ -35,6 +36,7 @@ class TcpHost : public Host {
   // Whether a neighbor has yet to read the end of a connection.
   [[nodiscard]] bool is_closing() const { return !closing_.empty(); }
   [[nodiscard]] bool is_closing(ConnectionId id) const { return closing_.has(id); }
+  [[nodiscard]] bool is_changing_keys() const { return rollovers_.is_busy(); }
 
   // For an upgrade. Between freeze() or take_over() and thaw(), the loop must not run.
   [[nodiscard]] std::vector<upgrade::Socket> describe_sessions() const;
@@ -44,6 +46,9 @@ class TcpHost : public Host {
 
   ConnectionId dial(const SessionConfig& neighbor) override;
   bool adopt(ConnectionId connection, const SessionConfig& neighbor) override;
+  void change_keys(ConnectionId connection, const KeyChain& earlier,
+                   const SessionConfig& neighbor) override;
+  std::optional<std::uint8_t> key_in_use(ConnectionId connection) override;
   std::size_t write(ConnectionId connection, Bytes bytes) override;
   void start_job(WriteJob job) override;
   void finish_jobs() override;
@@ -88,6 +93,9 @@ class TcpHost : public Host {
   std::unique_ptr<std::uint8_t[]> input_;  // shared: the router keeps only a partial message
   ReadQueue reads_{loop_, [this](ConnectionId id) { read(id); }};
   ClosingSockets closing_{loop_};
+  KeyRollovers rollovers_{loop_, [this](ConnectionId id, std::string_view reason) {
+                            router_->closed(id, reason, Clock::now());
+                          }};
   MemoryGuard memory_guard_;
   RateLimit log_limit_{4096, Milliseconds{10}};
   RateLimit refusals_{10, Seconds{10}};

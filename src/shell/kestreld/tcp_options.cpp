@@ -12,6 +12,7 @@
 
 #include "shell/io/system_error.hpp"
 #include "shell/io/tcp.hpp"
+#include "shell/io/tcp_ao.hpp"
 #include "shell/kestreld/back_off.hpp"
 
 namespace kestrel {
@@ -97,8 +98,13 @@ bool came_from_next_door(int socket, Family family) {
   return ttl == highest_ttl;
 }
 
-void set_password(int socket, const Address& neighbor, std::string_view password) {
-  set_password(socket, Prefix::host(neighbor), password);
+void set_signatures(int socket, const SessionConfig& neighbor) {
+  const Prefix host = Prefix::host(neighbor.address);
+  if (!neighbor.password.empty()) set_password(socket, host, neighbor.password);
+  if (neighbor.keys.empty()) return;
+  for (const TcpKey& key : neighbor.keys) tcp_ao::add_key(socket, host, key);
+  tcp_ao::sign_with(socket, neighbor.keys.front());
+  tcp_ao::ask_for(socket, neighbor.keys.front());
 }
 
 void set_password(int socket, const Prefix& callers, std::string_view password) {

@@ -17,14 +17,14 @@ FileDescriptor open_bgp_socket(Family family);
 bool bound_buffer_if_near(int socket);
 // Linux reads it during the handshake, so this is for a listener, or before connecting.
 void set_segment_size(int socket, int size);
-// What depends on the neighbor, except that and the password.
+// What depends on the neighbor, except that and the signatures.
 void set_neighbor_options(int socket, const SessionConfig& neighbor);
 // Whether an accepted connection's handshake passed TTL security. A listener serves all neighbors
 // and so cannot demand that, and data may have arrived before set_neighbor_options().
 bool came_from_next_door(int socket, Family family);
-// TCP MD5 (RFC 2385), on a listener or before connecting. An empty password removes the key.
-void set_password(int socket, const Address& neighbor, std::string_view password);
-// The same for all who call from a range, unless a narrower one has its own key.
+// Before connecting: the neighbor's password, or its keys, of which the first signs the call.
+void set_signatures(int socket, const SessionConfig& neighbor);
+// TCP MD5 (RFC 2385), unless a narrower prefix has its own. An empty password removes the key.
 void set_password(int socket, const Prefix& callers, std::string_view password);
 bool are_window_probes_unanswered(const tcp_info& info);
 ConnectionHealth health_of(int socket);

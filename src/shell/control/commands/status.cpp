@@ -3,6 +3,7 @@
 #include <net/if.h>
 
 #include "shell/control/text/record.hpp"
+#include "shell/io/tcp_ao.hpp"
 
 namespace kestrel::control {
 namespace {
@@ -21,10 +22,19 @@ const char* state_of(const Neighbor& neighbor) {
 
 // Nothing is tried on an unnumbered link that does not exist, so its session has no error.
 std::string last_error_of(const Neighbor& neighbor) {
+  if (!neighbor.config().session.keys.empty() && !tcp_ao::is_supported())
+    return tcp_ao::unsupported;
   const std::string& link = neighbor.config().session.interface;
   const bool is_absent = !link.empty() && !neighbor.is_established() &&
                          if_nametoindex(link.c_str()) == 0 && errno == ENODEV;
   return is_absent ? "this host has no interface " + link : neighbor.session().last_error();
+}
+
+Record key_in_use_with(const Neighbor& neighbor) {
+  const Connection* connection = neighbor.session().established();
+  if (connection == nullptr || neighbor.config().session.keys.empty()) return {};
+  const std::optional<std::uint8_t> id = connection->key_in_use();
+  return id ? Record(*id) : Record{};
 }
 
 Record codes_of(LinkFaults faults) {
@@ -57,6 +67,7 @@ Record neighbor_record(const Neighbor& neighbor, const std::vector<std::size_t>&
       {"restart_in_s", restart_in ? Record(restart_in->count()) : Record{}},
       {"draining", neighbor.is_draining()},
       {"bfd", text_or_null(neighbor.bfd_state())},
+      {"key", key_in_use_with(neighbor)},
       {"suspect", neighbor.is_suspect()},
       {"suspect_reason", text_or_null(neighbor.suspect_reason())},
       {"suspicions", history.suspicions},
@@ -231,6 +242,10 @@ Answer show_neighbors(const Router& router, Request& request) {
       record["last_error"] = record["suspect_reason"];
     }
     if (!neighbor->session().is_enabled()) record["state"] = "disabled";
+    if (!record["key"].is_null()) {
+      record["state"] =
+          fmt::format("{}, key {}", record["state"].get<std::string>(), record["key"].get<int>());
+    }
     Record& row = rows.emplace_back();  // whole records would take several times the memory
     for (const Heading& column : columns) row[column.field] = std::move(record[column.field]);
   }

@@ -137,7 +137,7 @@ class Plan {
     for (const SessionFate& fate : forecast_->fates()) {
       const auto [in, out] = forecast_->tally(fate);
       const std::size_t changes = in.gained + in.lost + out.gained + out.lost + out.changed;
-      if (fate.kind == SessionFate::Kind::kept && changes == 0) continue;
+      if (fate.kind == SessionFate::Kind::kept && changes == 0 && fate.reason.empty()) continue;
       records.push_back({{"kind", "neighbor"},
                          {"name", fate.name},
                          {"session", kinds.at(std::to_underlying(fate.kind))},

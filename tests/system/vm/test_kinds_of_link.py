@@ -1,0 +1,210 @@
+"""Sessions, BFD, a lost carrier and real packets, in VRFs and over bonds, VLANs and tunnels."""
+
+import os
+from collections.abc import Callable
+
+import pytest
+
+from harness.cable import Cable
+from harness.kernel import kernel_routes
+from harness.kestrel import Kestrel
+from harness.keys import chain, roll
+from harness.network import Host, Network
+from harness.packets import serve, who_answers
+from harness.waiting import wait_equal, wait_for
+
+SERVICES = {"203.0.113.1": "203.0.113.0/24", "2001:db8:1::1": "2001:db8:1::/48"}
+IN_RED = ["ip", "vrf", "exec", "red"]
+LONG_HOLD_TIME = 600  # so that only the carrier or BFD can end a session
+
+
+def bond(host: Host, side: int, _: Host) -> None:
+    host.ip("link add wan type bond mode active-backup miimon 100",
+            *(f"link set cable{number} {words}" for number in (1, 2)
+              for words in ("down", "master wan", "up")))
+
+
+def vlan(host: Host, side: int, _: Host) -> None:
+    host.ip("link add wan link cable1 type vlan id 7")
+
+
+def gre(host: Host, side: int, _: Host) -> None:
+    host.ip(f"link add wan type gre local 192.168.1.{side} remote 192.168.1.{3 - side} ttl 64")
+
+
+def vxlan(host: Host, side: int, _: Host) -> None:
+    host.ip(f"link add wan type vxlan id 7 dstport 4789 remote 192.168.1.{3 - side}")
+
+
+def wireguard(host: Host, side: int, other: Host) -> None:
+    for each in (host, other) if side == 1 else ():
+        each.write("private", each.run("wg", "genkey"))
+    theirs = host.run("wg", "pubkey", stdin=(other.folder / "private").read_text()).strip()
+    host.ip("link add wan type wireguard")
+    host.run("wg", "set", "wan", "listen-port", "51820", "private-key", host.folder / "private",
+             "peer", theirs, "endpoint", f"192.168.1.{3 - side}:51820",
+             "allowed-ips", "0.0.0.0/0,::/0")
+
+
+def veth(host: Host, side: int, _: Host) -> None:
+    host.ip("link set cable1 down", "link set cable1 name wan", "address flush dev wan")
+
+
+class Site:
+    """A router with a client behind it. It reaches a service over `wan`, or else by a backup."""
+
+    def __init__(self, network: Network, kind: Callable[[Host, int, Host], None],
+                 in_vrf: bool = False) -> None:
+        self.router = router = Kestrel(network, hold_time=LONG_HOLD_TIME)
+        self.first, self.backup = (Kestrel(network, asn, hold_time=LONG_HOLD_TIME,
+                                           originate=list(SERVICES.values()))
+                                   for asn in (64501, 64502))
+        self.client = network.host()
+        self.in_vrf = in_vrf
+        for number in (1, 2):
+            Cable(number, router.host, self.first.host)
+        kind(router.host, 1, self.first.host)
+        kind(self.first.host, 2, router.host)
+        router.more_config = "[fib]\n"
+        if in_vrf:
+            router.host.run("sysctl", "-qw", "net.ipv6.conf.all.keep_addr_on_down=1")
+            router.host.ip("link add red up type vrf table 10", "link set eth0 master red",
+                           "link set wan master red",
+                           "route add unreachable default metric 4278198272 vrf red",
+                           "route add unreachable ::/0 metric 4278198272 vrf red")
+            router.more_config += "table = 10\n"
+        for side, host in enumerate((router.host, self.first.host), 1):
+            host.ip("link set wan up", f"address add 172.16.0.{side}/24 dev wan",
+                    f"address add fd16::{side}/64 dev wan", f"address add fe80::{side}/64 dev wan")
+        self.client.ip(f"route add default via {router.host.ipv4}",
+                       f"route add ::/0 via {router.host.ipv6}")
+        for address in SERVICES:
+            serve(self.first.host, address, "first")
+            serve(self.backup.host, address, "backup")
+        self.ours = router.add_neighbor(self.first, "peer", address="172.16.0.2", name="first",
+                                        bfd=True, bfd_interval_ms=1000)
+        self.theirs = self.first.add_neighbor(router, "peer", address="172.16.0.1", bfd=True,
+                                              bfd_interval_ms=1000)
+        router.add_neighbor(self.backup, "provider", bfd=True, bfd_interval_ms=1000)
+        self.backup.add_neighbor(router, "customer", bfd=True, bfd_interval_ms=1000)
+
+    def start(self) -> None:
+        self.router.start(IN_RED if self.in_vrf else [])
+        self.first.start()
+        self.backup.start()
+        wait_equal(lambda: [each["bfd"] for each in self.router.query("show", "neighbors")],
+                   ["up", "up"])
+        self.wait_for_answers_of("first")
+
+    def wait_for_answers_of(self, name: str) -> None:
+        for address in SERVICES:
+            wait_equal(lambda: who_answers(self.client, address), name)
+
+    def session(self) -> dict[str, object]:
+        return self.router.query("show", "neighbor", "first")[0]
+
+    def wait_for_its_end(self, cause: str) -> None:
+        wait_for(lambda: self.session()["state"] != "established", "the session to end")
+        assert cause in str(self.session()["last_error"])
+        self.wait_for_answers_of("backup")
+
+
+@pytest.mark.parametrize("kind", [gre, vxlan, wireguard])
+def test_bfd_notices_a_dead_tunnel(network: Network, kind: Callable[..., None]) -> None:
+    site = Site(network, kind)
+    site.start()
+    site.first.host.ip("link set cable1 down")
+    site.wait_for_its_end("BFD")
+    site.first.host.ip("link set cable1 up")
+    site.wait_for_answers_of("first")
+
+
+@pytest.mark.parametrize("kind, in_vrf", [(bond, False), (bond, True), (vlan, False), (vlan, True)])
+def test_the_last_carrier_ends_the_session(network: Network, kind: Callable[..., None],
+                                           in_vrf: bool) -> None:
+    site = Site(network, kind, in_vrf)
+    site.start()
+    if kind is bond:
+        site.first.host.ip("link set cable1 down")
+        wait_for(lambda: "active_slave cable2" in site.router.host.run("ip", "-d", "link"),
+                 "the bond to move")
+        site.wait_for_answers_of("first")
+        assert (site.session()["state"], site.session()["flaps"]) == ("established", 0)
+    last = "cable2" if kind is bond else "cable1"
+    site.first.host.ip(f"link set {last} down")
+    site.wait_for_its_end("carrier")
+    site.first.host.run("sysctl", "-qw", "net.ipv6.conf.wan.accept_dad=0")
+    site.first.host.ip(f"link set {last} up", "address replace fd16::2/64 dev wan")
+    site.wait_for_answers_of("first")
+
+
+@pytest.mark.parametrize("calls", [True, False], ids=["calling", "called"])
+@pytest.mark.parametrize("transport", ["ipv4", "ipv6", "link-local", "unnumbered"])
+def test_a_router_in_a_vrf(network: Network, transport: str, calls: bool) -> None:
+    site = Site(network, veth, in_vrf=True)
+    if transport == "unnumbered":
+        for entry in (site.ours, site.theirs):
+            del entry["address"]
+            entry["interface"] = "wan"
+    elif transport != "ipv4":
+        form = "fd16::{}" if transport == "ipv6" else "fe80::{}%wan"
+        site.ours["address"], site.theirs["address"] = form.format(2), form.format(1)
+    (site.theirs if calls else site.ours)["passive"] = True
+    site.start()
+    assert {route["table"] for route in kernel_routes(site.router.host)} == {"10"}
+    site.router.ctl("upgrade")
+    site.wait_for_answers_of("first")
+    assert site.session()["flaps"] == 0
+    site.first.host.run("sysctl", "-qw", "net.ipv6.conf.all.keep_addr_on_down=1")
+    site.first.host.ip("link set wan down")
+    site.wait_for_its_end("carrier")
+    site.first.host.ip("link set wan up", "address replace fe80::2/64 dev wan")
+    site.wait_for_answers_of("first")
+
+
+@pytest.mark.parametrize("calls", [True, False], ids=["calling", "called"])
+@pytest.mark.parametrize("signing", [{"keys": "ring"}, {"password": "secret"}], ids=["ao", "md5"])
+def test_signatures_in_a_vrf(network: Network, signing: dict[str, str], calls: bool) -> None:
+    site = Site(network, veth, in_vrf=True)
+    fib = site.router.more_config
+    site.ours |= signing | {"passive": not calls}
+    site.theirs |= signing | {"passive": calls}
+    site.router.more_config += chain(site.router, 1)
+    site.first.more_config = chain(site.first, 1)
+    site.start()
+    roll(site.first, 1, 2, preferred=2)
+    site.router.more_config = fib + chain(site.router, 2)
+    site.router.reload()
+    site.router.wait_settled()
+    roll(site.first, 2)
+    site.first.ctl("announce", "192.0.2.0/24")
+    wait_for(lambda: "192.0.2.0/24" in site.router.routes(), "the route")
+    assert (site.session()["key"], site.session()["flaps"]) == (2 if "keys" in signing else None, 0)
+
+
+def test_two_vrfs_with_the_same_addresses(network: Network) -> None:
+    red, blue = Kestrel(network), Kestrel(network)
+    host = red.host
+    others = [Kestrel(network, asn, originate=["203.0.113.0/24"]) for asn in (64501, 64502)]
+    for number, (kestrel, name, other) in enumerate(zip((red, blue), ("red", "blue"), others), 1):
+        Cable(number, host, other.host)
+        host.ip(f"link add {name} up type vrf table {number}", f"link set cable{number} master {name}",
+                f"address add 172.16.0.1/24 dev cable{number}")
+        other.host.ip(f"address add 172.16.0.2/24 dev cable{number}")
+        kestrel.add_neighbor(other, "provider", address="172.16.0.2", bfd=True, bfd_interval_ms=1000)
+        other.add_neighbor(kestrel, "customer", address="172.16.0.1", bfd=True, bfd_interval_ms=1000)
+        kestrel.more_config = f"[fib]\ntable = {number}\n"
+        kestrel.start(["nsenter", f"--net=/proc/{os.getpid()}/fd/{host.descriptor}",
+                       "ip", "vrf", "exec", name])
+        other.start()
+
+    def exits() -> set[tuple[str, str]]:
+        return {(route["table"], route.get("dev", "")) for route in kernel_routes(host)}
+    for kestrel in (red, blue):
+        wait_equal(lambda: kestrel.query("show", "neighbors")[0]["bfd"], "up")
+    wait_equal(exits, {("1", "cable1"), ("2", "cable2")})
+    others[0].host.ip("link set cable1 down")
+    wait_equal(exits, {("2", "cable2")})
+    blue.stop()
+    wait_equal(exits, set())
+    assert "closed" not in blue.log().split("draining")[0]
