@@ -60,6 +60,8 @@ class ScriptedSession : private Host, private SessionListener {
 
   Instant now = Instant{} + std::chrono::hours{1};
   std::deque<Buffer> lines;  // what we sent on each connection
+  std::vector<KeyChain> dialled;
+  KeyChain changed_keys;
   ConnectionHealth stated;
   bool is_full = false;  // the socket
   bool is_ready = true;
@@ -68,11 +70,16 @@ class ScriptedSession : private Host, private SessionListener {
   Session session;
 
  private:
-  ConnectionId dial(const SessionConfig& /*neighbor*/) override {
+  ConnectionId dial(const SessionConfig& neighbor) override {
+    dialled.push_back(neighbor.keys);
     lines.emplace_back();
     return ConnectionId{lines.size() - 1};
   }
   bool adopt(ConnectionId /*id*/, const SessionConfig& /*neighbor*/) override { return true; }
+  void change_keys(ConnectionId /*id*/, const KeyChain& /*earlier*/,
+                   const SessionConfig& neighbor) override {
+    changed_keys = neighbor.keys;
+  }
   std::size_t write(ConnectionId id, Bytes bytes) override {
     if (is_full) return 0;
     lines.at(std::to_underlying(id)).append(bytes);
