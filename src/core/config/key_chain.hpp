@@ -9,7 +9,7 @@ namespace kestrel {
 
 // A master key of TCP-AO (RFC 5925 §3.1).
 struct TcpKey {
-  enum class Algorithm : std::uint8_t { hmac_sha256, hmac_sha1, aes_128_cmac };
+  enum class Algorithm : std::uint8_t { hmac_sha256, hmac_sha1, aes_128_cmac, hmac_sha256_128 };
 
   std::uint8_t send_id = 0;
   std::uint8_t receive_id = 0;

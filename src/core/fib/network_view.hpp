@@ -23,6 +23,7 @@ struct Interface {
   std::vector<std::string> other_names{};
   bool resolves_addresses = true;  // by ARP and NDP, unlike a tunnel
   bool is_dormant = false;  // as during 802.1X authentication. It may carry packets all the same
+  std::uint32_t vrf_table = 0;  // if it is a VRF, or in one
 };
 
 inline constexpr unsigned loopback_index = 1;

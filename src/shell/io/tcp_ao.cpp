@@ -79,9 +79,10 @@ struct Mac {
   std::string_view name;
   std::uint8_t size;
 };
-// In the order of TcpKey::Algorithm. RFC 5926 §3.2 cuts its two to 96 bits, and
-// draft-nayak-tcp-sha2 cuts SHA-256 to 128.
-constexpr std::array<Mac, 3> macs{{{"hmac(sha256)", 16}, {"hmac(sha1)", 12}, {"cmac(aes128)", 12}}};
+// In the order of TcpKey::Algorithm. RFC 5926 §3.2 cuts its two to 96 bits. It lacks SHA-256,
+// which BIRD cuts to 96 bits too, and others to 128.
+constexpr std::array<Mac, 4> macs{
+    {{"hmac(sha256)", 12}, {"hmac(sha1)", 12}, {"cmac(aes128)", 12}, {"hmac(sha256)", 16}}};
 
 [[noreturn]] void fail(const char* what) { throw_errno(errno == ENOPROTOOPT ? unsupported : what); }
 

@@ -47,7 +47,9 @@ FileDescriptor open_socket() {
   ICMP6_FILTER_SETPASS(ND_ROUTER_ADVERT, &filter);
   ICMP6_FILTER_SETPASS(ND_ROUTER_SOLICIT, &filter);
   const int raw = descriptor.get();
-  if (!set_option(raw, IPPROTO_ICMPV6, ICMP6_FILTER, filter) ||
+  // A socket that `ip vrf exec` has bound to a VRF gets no advertisements from the VRF's links.
+  if (!set_option(raw, SOL_SOCKET, SO_BINDTOIFINDEX, 0) ||
+      !set_option(raw, IPPROTO_ICMPV6, ICMP6_FILTER, filter) ||
       !set_option(raw, IPPROTO_IPV6, IPV6_MULTICAST_HOPS, highest_hop_limit) ||
       !set_option(raw, IPPROTO_IPV6, IPV6_RECVHOPLIMIT, 1)) {
     throw_errno("setting up for router advertisements");

@@ -10,6 +10,7 @@
 #include "shell/io/scheduling.hpp"
 #include "shell/kestreld/daemon.hpp"
 #include "shell/netlink/name_tag.hpp"
+#include "shell/netlink/vrf.hpp"
 #include "shell/upgrade/rehearsal.hpp"
 
 namespace kestrel {
@@ -99,6 +100,7 @@ int run(int argc, char** argv) {
     fmt::print(stderr, "{}\n", config.error());
     return EXIT_FAILURE;
   }
+  if (config->fib) kernel::check_table_of_own_vrf(*config->fib);
   if (options->check) {
     control::SocketFile::check_place(config->control, control::Access::full);
     if (!config->read_only_control.empty())

@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "shell/netlink/messages.hpp"
+#include "shell/netlink/vrf.hpp"
 #include "shell/netlink/writer.hpp"
 
 namespace kestrel::kernel {
@@ -38,11 +39,14 @@ Instant when_to_list_again(Duration time_left) {
 
 std::optional<Prefix> record_route(NetworkView& view, const nlmsghdr& message,
                                    const FibConfig& fib) {
-  const std::optional<RouteMessage> read = read_route(message);
+  std::optional<RouteMessage> read = read_route(message);
   if (!read || is_ours(read->route, fib) || read->type_of_service != 0 ||
       !view.reads_table(read->route.table) || is_on_every_link(read->route.prefix)) {
     return {};
   }
+  const std::optional<std::uint32_t> table = table_in_own_vrf(read->route, fib);
+  if (!table) return {};
+  read->route.table = *table;
   const Prefix& prefix = read->route.prefix;
   std::vector<OtherRoute> paths = read_paths(message, read->route);
   // Each path has a time of its own, and Linux tells the first one's.
@@ -64,6 +68,7 @@ bool list_links_into(NetworkView& view, Netlink& netlink) {
 }
 
 bool list_rules_into(NetworkView& view, Netlink& netlink) {
+  if (own_vrf() != 0) return true;  // its packets go by its table
   return list_rules(netlink, [&](const nlmsghdr& message) {
     if (const std::optional<RoutingRule> rule = read_rule(message)) view.add_rule(*rule);
   });
@@ -115,7 +120,8 @@ std::optional<Prefix> record(NetworkView& view, const nlmsghdr& message,
   } else if (type == RTM_NEWADDR || type == RTM_DELADDR) {
     const std::optional<LinkAddress> address = read_address(message);
     const bool is_held = type == RTM_NEWADDR && !is_duplicate_address(message);
-    if (address) is_held ? view.add_address(*address) : view.remove_address(*address);
+    if (address && is_in_own_vrf(view, address->interface))
+      is_held ? view.add_address(*address) : view.remove_address(*address);
   } else if (type == RTM_NEWNEXTHOP || type == RTM_DELNEXTHOP) {
     const NexthopMessage read = read_nexthop(message);
     type == RTM_NEWNEXTHOP ? view.set_nexthop(read.id, read.nexthop) : view.remove_nexthop(read.id);
@@ -140,9 +146,9 @@ Instant find_next_expiry(const std::set<std::uint8_t>& protocols) try {
   return never;  // the next look may find a free descriptor
 }
 
-NetworkView list_links(Netlink& netlink) {
+NetworkView list_links(Netlink& netlink, std::uint32_t own_table) {
   while (true) {
-    NetworkView view;
+    NetworkView view{own_table};
     if (list_links_into(view, netlink)) return view;
   }
 }

@@ -19,7 +19,7 @@ std::optional<Prefix> record(NetworkView& view, const nlmsghdr& message,
 // all its IPv6 routes, so keep it off the routing thread.
 Instant find_next_expiry(const std::set<std::uint8_t>& protocols);
 
-NetworkView list_links(Netlink& netlink);
+NetworkView list_links(Netlink& netlink, std::uint32_t own_table = main_table);
 // False if they changed meanwhile.
 bool list_rules(Netlink& netlink, const MessageHandler& handler);
 

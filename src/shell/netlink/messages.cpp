@@ -2,6 +2,7 @@
 
 #include <linux/fib_rules.h>
 #include <linux/if.h>
+#include <linux/if_link.h>
 #include <linux/netconf.h>
 #include <linux/nexthop.h>
 #include <linux/rtnetlink.h>
@@ -85,6 +86,29 @@ std::vector<std::string> names_in(Bytes properties) {
   return names;
 }
 
+Bytes attribute_in(Bytes nest, unsigned type) {
+  std::pair<unsigned, Bytes> search{type, {}};
+  const auto keep = [](const nlattr* attribute, void* state) {
+    auto& [wanted, found] = *static_cast<decltype(search)*>(state);
+    if (mnl_attr_get_type(attribute) == wanted) {
+      found = {static_cast<const std::uint8_t*>(mnl_attr_get_payload(attribute)),
+               mnl_attr_get_payload_len(attribute)};
+    }
+    return MNL_CB_OK;
+  };
+  mnl_attr_parse_payload(nest.data(), nest.size(), keep, &search);
+  return search.second;
+}
+
+std::uint32_t vrf_table_in(Bytes link_info) {
+  const auto table = [&](unsigned kind, unsigned data, unsigned field) {
+    if (text_in(attribute_in(link_info, kind)) != "vrf") return 0U;
+    return load<std::uint32_t>(attribute_in(attribute_in(link_info, data), field));
+  };
+  return std::max(table(IFLA_INFO_KIND, IFLA_INFO_DATA, IFLA_VRF_TABLE),
+                  table(IFLA_INFO_SLAVE_KIND, IFLA_INFO_SLAVE_DATA, IFLA_VRF_PORT_TABLE));
+}
+
 // The two bytes of its type, and then its attributes.
 std::vector<std::uint8_t> encapsulation_of(Bytes type, Bytes attributes) {
   std::vector<std::uint8_t> bytes{type.begin(), type.end()};
@@ -125,7 +149,8 @@ std::optional<Interface> read_link(const nlmsghdr& message) {
                    .carrier = (fields->ifi_flags & working) == working,
                    .other_names = names_in(fields[IFLA_PROP_LIST]),
                    .resolves_addresses = (fields->ifi_flags & (IFF_NOARP | IFF_POINTOPOINT)) == 0,
-                   .is_dormant = dormant};
+                   .is_dormant = dormant,
+                   .vrf_table = vrf_table_in(fields[IFLA_LINKINFO])};
 }
 
 std::optional<LinkAddress> read_address(const nlmsghdr& message) {

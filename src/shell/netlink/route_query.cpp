@@ -5,6 +5,7 @@
 
 #include "shell/io/socket_address.hpp"
 #include "shell/netlink/messages.hpp"
+#include "shell/netlink/vrf.hpp"
 
 namespace kestrel::kernel {
 namespace {
@@ -19,7 +20,8 @@ void start_query(Netlink& netlink, const Flow& flow, unsigned flags) {
   query.rtm_flags = flags;
   netlink.put(RTA_DST, flow.remote.address);
   if (!flow.local.address.is_unspecified()) netlink.put(RTA_SRC, flow.local.address);
-  if (flow.bound_link != 0) netlink.put_value(RTA_OIF, flow.bound_link);
+  if (const unsigned link = flow.bound_link != 0 ? flow.bound_link : own_vrf())
+    netlink.put_value(RTA_OIF, link);
   netlink.put_value<std::uint8_t>(RTA_IP_PROTO, IPPROTO_TCP);
   netlink.put_value<std::uint16_t>(RTA_SPORT, htons(flow.local.port));
   netlink.put_value<std::uint16_t>(RTA_DPORT, htons(flow.remote.port));

@@ -150,6 +150,7 @@ void Watcher::take_notifications() {
     relist_links();
     routes_are_doubtful_ = missed_some_ = may_lack_routes_ = true;
   }
+  if (std::exchange(has_link_changed_vrf_, false)) relist_links();
   if (std::exchange(addresses_have_changed_, false)) events_.addresses_changed();
 }
 
@@ -238,6 +239,9 @@ void Watcher::notice_link(const nlmsghdr& message) {
   if (!link) return;
   const bool exists = message.nlmsg_type == RTM_NEWLINK;
   must_find_contests_ = true;
+  // Its IPv4 addresses move with it, without a word.
+  if (const auto known = view_.links().find(link->index); known != view_.links().end())
+    has_link_changed_vrf_ |= known->second.vrf_table != link->vrf_table;
   if (!(exists && link->carrier) && view_.has_carrier(link->index))
     events_.carrier_lost(link->index);
   if (exists && link->carrier && !view_.has_carrier(link->index))
@@ -289,7 +293,7 @@ void Watcher::settle_contests() {
 }
 
 void Watcher::relist_links() {
-  NetworkView view = list_links(link_listing_);
+  NetworkView view = list_links(link_listing_, fib_ ? fib_->table : main_table);
   for (const unsigned link : view_.links_with_carrier()) {
     if (!view.has_carrier(link)) events_.carrier_lost(link);
   }

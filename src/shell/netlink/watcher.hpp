@@ -88,6 +88,7 @@ class Watcher {
   std::optional<Netlink> route_listing_;
   EventLoop::Watch watch_;
   bool addresses_have_changed_ = false;
+  bool has_link_changed_vrf_ = false;
   bool routes_are_doubtful_ = false;
   bool missed_some_ = false;
   bool is_listing_ = false;

@@ -11,11 +11,17 @@ from harness.kestrel import Kestrel
 from harness.keys import chain, roll
 from harness.network import Host, Network
 from harness.packets import serve, who_answers
+from harness.paths import KESTRELD
 from harness.waiting import wait_equal, wait_for
 
 SERVICES = {"203.0.113.1": "203.0.113.0/24", "2001:db8:1::1": "2001:db8:1::/48"}
 IN_RED = ["ip", "vrf", "exec", "red"]
 LONG_HOLD_TIME = 600  # so that only the carrier or BFD can end a session
+CONNECTED = '[[originate]]\nfrom = "connected"\npolicy = [{ then = "accept" }]\n'
+
+
+def own_prefixes(kestrel: Kestrel) -> set[str]:
+    return {prefix for prefix, path in kestrel.routes().items() if not path}
 
 
 def bond(host: Host, side: int, _: Host) -> None:
@@ -180,6 +186,55 @@ def test_signatures_in_a_vrf(network: Network, signing: dict[str, str], calls: b
     site.first.ctl("announce", "192.0.2.0/24")
     wait_for(lambda: "192.0.2.0/24" in site.router.routes(), "the route")
     assert (site.session()["key"], site.session()["flaps"]) == (2 if "keys" in signing else None, 0)
+
+
+def test_a_vrf_knows_nothing_of_the_rest_of_the_host(network: Network) -> None:
+    """The rest has the neighbor's address, a route to it, and the service's subnets."""
+    site = Site(network, veth, in_vrf=True)
+    router = site.router
+    router.host.ip("link add other up type dummy", "address add 172.16.0.2/24 dev other",
+                   "address add 203.0.113.9/24 dev other", "address add 2001:db8:1::9/48 dev other",
+                   "route add fd16::2/128 dev other", "address add 198.18.0.1/24 dev other")
+    router.more_config += CONNECTED
+    site.start()
+    wait_equal(lambda: own_prefixes(router), {"10.0.0.0/24", "172.16.0.0/24", "fd00::/64", "fd16::/64"})
+
+    router.host.ip("link add late up type dummy", "address add 198.19.0.1/24 dev late",
+                   "link set late master red")
+    wait_for(lambda: "198.19.0.0/24" in own_prefixes(router), "the link to join")
+    router.host.ip("link set late nomaster")
+    wait_for(lambda: "198.19.0.0/24" not in own_prefixes(router), "the link to leave")
+
+
+def test_the_rest_of_the_host_knows_nothing_of_a_vrf(network: Network) -> None:
+    site = Site(network, veth)
+    site.router.host.ip("link add management up type vrf table 20",
+                        "link add other up master management type dummy",
+                        "address add 172.16.0.2/24 dev other",
+                        "address add 203.0.113.9/24 dev other")
+    site.start()
+
+
+def test_a_vrfs_routes_never_go_to_another_table(network: Network) -> None:
+    router = Site(network, veth, in_vrf=True).router
+    router.more_config = "[fib]\n"
+    refusal = router.host.attempt(*IN_RED, "timeout", "20", KESTRELD, "-c", router.write_config())
+    assert "in the VRF red, so [fib] needs table = 10" in refusal.stderr
+
+
+def test_a_multihop_neighbor_in_a_vrf(network: Network) -> None:
+    """Between the address of the VRF's own link and a loopback."""
+    site = Site(network, veth, in_vrf=True)
+    site.router.host.ip("address add 172.17.0.1/32 dev red",
+                        "route add 172.17.0.2/32 via 172.16.0.2 vrf red",
+                        "route add blackhole 172.17.0.2/32")
+    site.first.host.ip("address add 172.17.0.2/32 dev lo", "route add 172.17.0.1/32 via 172.16.0.1")
+    site.ours |= {"address": "172.17.0.2", "local_address": "172.17.0.1"}
+    site.theirs |= {"address": "172.17.0.1", "local_address": "172.17.0.2"}
+    site.router.start(IN_RED)
+    site.first.start()
+    wait_equal(lambda: site.session()["bfd"], "up")
+    wait_equal(lambda: who_answers(site.client, "203.0.113.1"), "first")
 
 
 def test_two_vrfs_with_the_same_addresses(network: Network) -> None:

@@ -146,7 +146,7 @@ def test_a_rollback_and_a_corrected_secret(network: Network) -> None:
     near, far = pair(network)
     far.more_config = chain(far, 1, 2, preferred=2)
     start(near, far)
-    near.more_config = chain(near, 2, algorithm="hmac-sha256")
+    near.more_config = chain(near, 2)
     near.write_config()
     plan = near.attempt("plan").stdout
     assert "keys roll over" in plan and "reset" not in plan
@@ -159,7 +159,9 @@ def test_a_rollback_and_a_corrected_secret(network: Network) -> None:
     near.more_config = chain(near, 1, 3)
     near.host.write("ring3.key", "hunter, mistyped")
     near.reload()
-    roll_over(near, far, 1, 3)
+    roll(near, 1, 3, preferred=3)
+    roll(far, 3)
+    assert_signed(near, far, 3)
     assert "established, key 3" in near.ctl("show", "neighbors")
     assert "hunter" not in "".join([plan, near.log(), near.ctl("show", "neighbors", "--details"),
                                     near.ctl("show", "metrics")])
@@ -181,7 +183,7 @@ def test_a_call_tries_each_key_and_algorithms_may_change(network: Network) -> No
     near, far = pair(network)
     for kestrel in (near, far):
         kestrel.more_config = chain(kestrel, 1, algorithm="hmac-sha1")
-    near.more_config += chain(near, 2, preferred=2)
+    near.more_config += chain(near, 2, preferred=2, algorithm="hmac-sha256-128")
     start(near, far)
     far.more_config = near.more_config
     chain(far, 2)
@@ -189,8 +191,8 @@ def test_a_call_tries_each_key_and_algorithms_may_change(network: Network) -> No
     near.ctl("announce", "192.0.2.0/24")
     for kestrel, other in ((near, far), (far, near)):
         wait_equal(lambda: kestrel.neighbor(other)["key"], 2)
-    for index in range(2000):  # enough for full segments, beside a longer signature
-        near.settings.setdefault("originate", []).append(f"2001:db8:{index:x}::/48")
+    # Enough for full segments, beside a longer signature.
+    near.settings["originate"] = [f"2001:db8:{index:x}::/48" for index in range(2000)]
     near.reload()
     wait_for(lambda: far.neighbor(near)["received"] > 2000, "the routes")
     assert_signed(near, far, 2)
