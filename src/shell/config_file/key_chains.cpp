@@ -9,8 +9,8 @@ namespace {
 
 constexpr auto tcp_key_keys = std::to_array<std::string_view>(
     {"id", "send_id", "receive_id", "algorithm", "secret_file", "preferred"});
-constexpr auto algorithm_names =
-    std::to_array<std::string_view>({"hmac-sha256", "hmac-sha1", "aes-128-cmac", "hmac-sha256-128"});
+constexpr auto algorithm_names = std::to_array<std::string_view>(
+    {"hmac-sha256", "hmac-sha1", "aes-128-cmac", "hmac-sha256-128"});
 
 std::uint8_t read_key_id(const Section& key, std::string_view direction) {
   const auto both = key.find("id");

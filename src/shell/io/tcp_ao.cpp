@@ -79,7 +79,7 @@ struct Mac {
   std::string_view name;
   std::uint8_t size;
 };
-// In the order of TcpKey::Algorithm. RFC 5926 §3.2 cuts its two to 96 bits. It lacks SHA-256,
+// In the order of TcpKey::Algorithm. RFC 5926 cuts its two to 96 bits. It lacks SHA-256,
 // which BIRD cuts to 96 bits too, and others to 128.
 constexpr std::array<Mac, 4> macs{
     {{"hmac(sha256)", 12}, {"hmac(sha1)", 12}, {"cmac(aes128)", 12}, {"hmac(sha256)", 16}}};
@@ -128,7 +128,8 @@ void add_key(int socket, const Prefix& neighbors, const TcpKey& key) {
 }
 
 void sign_with(int socket, const TcpKey& key) {
-  if (!set_option(socket, IPPROTO_TCP, info_option, Info{.sets_current = 1, .current = key.send_id}))
+  if (!set_option(socket, IPPROTO_TCP, info_option,
+                  Info{.sets_current = 1, .current = key.send_id}))
     fail("cannot choose a TCP-AO key");
 }
 

@@ -8,8 +8,8 @@
 
 namespace kestrel {
 
-// Changes the TCP-AO keys of open connections. Linux takes milliseconds to remove a key, so one goes
-// in each turn of the loop. All else happens at once.
+// Changes the TCP-AO keys of open connections. Linux takes milliseconds to remove a key, so one
+// goes in each turn of the loop. All else happens at once.
 class KeyRollovers {
  public:
   // For a connection that would be left with the wrong keys.

@@ -35,7 +35,7 @@ class Listener {
   unsigned link_;
   Acceptor::Handler on_accepted_;
   std::list<Acceptor> sockets_;
-  ListenerLayout layout_;                 // empty if a change has failed half way
+  ListenerLayout layout_;                  // empty if a change has failed half way
   ListenerLayout::Secrets first_secrets_;  // all that the first socket may have
 };
 

@@ -105,7 +105,8 @@ int run(int argc, char** argv) {
     control::SocketFile::check_place(config->control, control::Access::full);
     if (!config->read_only_control.empty())
       control::SocketFile::check_place(config->read_only_control, control::Access::read_only);
-    std::ranges::copy(warnings_of_what_the_host_lacks(*config), std::back_inserter(config->warnings));
+    std::ranges::copy(warnings_of_what_the_host_lacks(*config),
+                      std::back_inserter(config->warnings));
     for (const std::string& warning : config->warnings)
       fmt::print(stderr, "warning: {}\n", warning);
     fmt::print("{} is valid\n", options->config.string());

@@ -17,6 +17,7 @@ from harness.waiting import wait_equal, wait_for
 SERVICES = {"203.0.113.1": "203.0.113.0/24", "2001:db8:1::1": "2001:db8:1::/48"}
 IN_RED = ["ip", "vrf", "exec", "red"]
 LONG_HOLD_TIME = 600  # so that only the carrier or BFD can end a session
+BFD = {"bfd": True, "bfd_interval_ms": 1000}  # slow enough for an emulated processor
 CONNECTED = '[[originate]]\nfrom = "connected"\npolicy = [{ then = "accept" }]\n'
 
 
@@ -88,11 +89,10 @@ class Site:
             serve(self.first.host, address, "first")
             serve(self.backup.host, address, "backup")
         self.ours = router.add_neighbor(self.first, "peer", address="172.16.0.2", name="first",
-                                        bfd=True, bfd_interval_ms=1000)
-        self.theirs = self.first.add_neighbor(router, "peer", address="172.16.0.1", bfd=True,
-                                              bfd_interval_ms=1000)
-        router.add_neighbor(self.backup, "provider", bfd=True, bfd_interval_ms=1000)
-        self.backup.add_neighbor(router, "customer", bfd=True, bfd_interval_ms=1000)
+                                        **BFD)
+        self.theirs = self.first.add_neighbor(router, "peer", address="172.16.0.1", **BFD)
+        router.add_neighbor(self.backup, "provider", **BFD)
+        self.backup.add_neighbor(router, "customer", **BFD)
 
     def start(self) -> None:
         self.router.start(IN_RED if self.in_vrf else [])
@@ -192,12 +192,16 @@ def test_a_vrf_knows_nothing_of_the_rest_of_the_host(network: Network) -> None:
     """The rest has the neighbor's address, a route to it, and the service's subnets."""
     site = Site(network, veth, in_vrf=True)
     router = site.router
+    for family in ("-4", "-6"):  # or Linux itself would mix them up
+        router.host.run("ip", family, "rule", "add", "priority", "32765", "table", "local")
+        router.host.run("ip", family, "rule", "delete", "priority", "0")
     router.host.ip("link add other up type dummy", "address add 172.16.0.2/24 dev other",
                    "address add 203.0.113.9/24 dev other", "address add 2001:db8:1::9/48 dev other",
                    "route add fd16::2/128 dev other", "address add 198.18.0.1/24 dev other")
     router.more_config += CONNECTED
     site.start()
-    wait_equal(lambda: own_prefixes(router), {"10.0.0.0/24", "172.16.0.0/24", "fd00::/64", "fd16::/64"})
+    wait_equal(lambda: own_prefixes(router),
+               {"10.0.0.0/24", "172.16.0.0/24", "fd00::/64", "fd16::/64"})
 
     router.host.ip("link add late up type dummy", "address add 198.19.0.1/24 dev late",
                    "link set late master red")
@@ -243,11 +247,12 @@ def test_two_vrfs_with_the_same_addresses(network: Network) -> None:
     others = [Kestrel(network, asn, originate=["203.0.113.0/24"]) for asn in (64501, 64502)]
     for number, (kestrel, name, other) in enumerate(zip((red, blue), ("red", "blue"), others), 1):
         Cable(number, host, other.host)
-        host.ip(f"link add {name} up type vrf table {number}", f"link set cable{number} master {name}",
+        host.ip(f"link add {name} up type vrf table {number}",
+                f"link set cable{number} master {name}",
                 f"address add 172.16.0.1/24 dev cable{number}")
         other.host.ip(f"address add 172.16.0.2/24 dev cable{number}")
-        kestrel.add_neighbor(other, "provider", address="172.16.0.2", bfd=True, bfd_interval_ms=1000)
-        other.add_neighbor(kestrel, "customer", address="172.16.0.1", bfd=True, bfd_interval_ms=1000)
+        kestrel.add_neighbor(other, "provider", address="172.16.0.2", **BFD)
+        other.add_neighbor(kestrel, "customer", address="172.16.0.1", **BFD)
         kestrel.more_config = f"[fib]\ntable = {number}\n"
         kestrel.start(["nsenter", f"--net=/proc/{os.getpid()}/fd/{host.descriptor}",
                        "ip", "vrf", "exec", name])

@@ -14,7 +14,8 @@ from harness.peers.bird import Bird
 from harness.speaker import BGP_PORT
 from harness.waiting import wait_equal, wait_for
 
-BIRDS_NAMES = {"hmac-sha256": "hmac sha256", "hmac-sha1": "hmac sha1", "aes-128-cmac": "cmac aes128"}
+BIRDS_NAMES = {"hmac-sha256": "hmac sha256", "hmac-sha1": "hmac sha1",
+               "aes-128-cmac": "cmac aes128"}
 NUMBERS = itertools.count()
 
 
@@ -76,8 +77,8 @@ def test_a_rollover_with_bird(network: Network, algorithm: str, version: int,
         bird.announce(prefix)  # which also gives it its new options
         wait_for(lambda: prefix in kestrel.routes(), "the route")
         wait_equal(lambda: kestrel.neighbor(bird)["key"], key_id)
-        wait_for(lambda: re.search(rf"Current key: +{key_id}\n", bird.command("show protocols all")),
-                 "BIRD to use the key")
+        wait_equal(lambda: re.findall(r"Current key: +(\d+)", bird.command("show protocols all")),
+                   [str(key_id)])
         kestrel.assert_never_reset(bird)
 
     kestrel, bird = Kestrel(network), Bird(network, 64501, version, birds_keys(1))
@@ -115,7 +116,8 @@ def test_rollovers_and_upgrades_reset_nothing(network: Network, place: str) -> N
         del far.neighbors[0]["address"]
     elif place == "link-local":
         Cable(1, near.host, far.host)
-        near.neighbors[0]["address"], far.neighbors[0]["address"] = "fe80::2%cable1", "fe80::1%cable1"
+        near.neighbors[0]["address"] = "fe80::2%cable1"
+        far.neighbors[0]["address"] = "fe80::1%cable1"
     start(near, far)
     roll_over(near, far, 1, 2)
     for kestrel in (near, far):
@@ -134,7 +136,7 @@ def test_a_removed_key_is_no_longer_taken(network: Network) -> None:
     start(near, far)
     roll(far, 2)
     wait_for(lambda: counter(far.host, "KeyNotFound"), "a segment with the old key")
-    wait_for(lambda: far.neighbor(near)["state"] != "established", "the session to end")
+    wait_for(lambda: far.summary()["established"] == 0, "the session to end")
     dropped = counter(far.host, "KeyNotFound")
     near.stop()
     near.start()
@@ -194,7 +196,7 @@ def test_a_call_tries_each_key_and_algorithms_may_change(network: Network) -> No
     # Enough for full segments, beside a longer signature.
     near.settings["originate"] = [f"2001:db8:{index:x}::/48" for index in range(2000)]
     near.reload()
-    wait_for(lambda: far.neighbor(near)["received"] > 2000, "the routes")
+    wait_for(lambda: len(far.routes()) > 2000, "the routes")
     assert_signed(near, far, 2)
 
 

@@ -105,9 +105,9 @@ TEST_F(KeyChains, MayBeInAnIncludedFile) {
 }
 
 TEST_F(KeyChains, OfARangeNeverLetANeighborInsideItIn) {
-  for (const auto& [wide, narrow] : {std::pair{"keys = 'wide'", "keys = 'ring'"},
-                                     std::pair{"password = 'x'", "keys = 'ring'"},
-                                     std::pair{"keys = 'wide'", "password = 'x'"}}) {
+  for (const auto& [wide, narrow] :
+       {std::pair{"keys = 'wide'", "keys = 'ring'"}, std::pair{"password = 'x'", "keys = 'ring'"},
+        std::pair{"keys = 'wide'", "password = 'x'"}}) {
     const Config config = load(router + peer(fmt::format("range = '10.0.0.0/8'\n{}", wide)) +
                                peer(fmt::format("address = '10.0.0.2'\n{}", narrow)) +
                                key("id = 1") + key("id = 2", "wide"));
