@@ -29,6 +29,8 @@ def test_every_example_in_the_docs_is_valid(name: str, tmp_path: Path) -> None:
         if named := re.match(r"# (\S+\.txt)\n", text):
             (tmp_path / named[1]).write_text(text)
     for example in blocks(PAGES[name], "toml"):
+        for secret in re.findall(r'secret_file = "(.*)"', example):
+            (tmp_path / secret).write_text("a secret\n")
         config = tmp_path / "kestrel.toml"
         config.write_text(example if "[router]" in example else example + ROUTER)
         result = check(config)

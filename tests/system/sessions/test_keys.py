@@ -1,7 +1,6 @@
 """What holds for TCP-AO on any kernel. tests/system/vm has the rest."""
 
 import contextlib
-import re
 import socket
 
 import pytest
@@ -9,7 +8,7 @@ import pytest
 from harness.kestrel import Kestrel
 from harness.keys import chain, kernel_has_tcp_ao, roll
 from harness.network import Network
-from harness.paths import KESTRELD, REPOSITORY
+from harness.paths import KESTRELD
 from harness.speaker import BGP_PORT, Speaker
 
 
@@ -46,12 +45,3 @@ def test_a_neighbor_with_keys_gets_no_unsigned_session(network: Network,
     for text in said:
         assert ("this kernel lacks TCP-AO" in text) != kernel_has_tcp_ao(), text
         assert "hunter" not in text
-
-
-def test_the_manuals_example_loads(network: Network) -> None:
-    kestrel = Kestrel(network)
-    page = (REPOSITORY / "docs" / "configuration.md").read_text()
-    [kestrel.more_config] = re.findall(r"```toml\n([^`]*\[\[key\.[^`]*)```", page)
-    for name in re.findall(r'secret_file = "(.*)"', kestrel.more_config):
-        kestrel.host.write(name, "hunter2\n")
-    kestrel.host.run(KESTRELD, "--check", "--config", kestrel.write_config())
