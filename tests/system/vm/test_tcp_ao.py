@@ -136,7 +136,7 @@ def test_a_removed_key_is_no_longer_taken(network: Network) -> None:
     start(near, far)
     roll(far, 2)
     wait_for(lambda: counter(far.host, "KeyNotFound"), "a segment with the old key")
-    wait_for(lambda: far.summary()["established"] == 0, "the session to end")
+    wait_equal(lambda: far.summary()["established"], 0)
     dropped = counter(far.host, "KeyNotFound")
     near.stop()
     near.start()
