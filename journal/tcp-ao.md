@@ -49,4 +49,5 @@ Bonds, VLANs, GRE, VXLAN and WireGuard passed at once: sessions, BFD, a lost car
 | An unnumbered neighbor that does not call is never found | Linux gives neighbor discovery's packets to the link, and not to a socket bound to its VRF | that socket is unbound |
 
 One failure was Linux's own. Its rule for the `local` table comes before the one for VRFs, so it did not answer ARP from an address that the host has outside the VRF. The manual says to move the rule.
+Another came from the tests: `ip vrf exec` keeps one control group for each name, so two tests with a VRF called `red` gave each other their index. They now use the same index.
 A `vrf` key was not added, since `ip vrf exec` binds every socket, including those of later features.

@@ -45,7 +45,9 @@ void check_table_of_own_vrf(const FibConfig& fib) {
   if (own_vrf() == 0) return;
   Netlink netlink;
   const NetworkView view = list_links(netlink, fib.table);
-  if (const std::uint32_t table = vrf_table_of(view, own_vrf()); table != fib.table) {
+  const std::uint32_t table = vrf_table_of(view, own_vrf());
+  if (table == 0) throw std::runtime_error{"this process is bound to a link that is not a VRF"};
+  if (table != fib.table) {
     throw std::runtime_error{fmt::format("this process is in the VRF {}, so [fib] needs table = {}",
                                          view.name_of(own_vrf()), table)};
   }

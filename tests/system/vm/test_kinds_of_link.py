@@ -16,6 +16,8 @@ from harness.waiting import wait_equal, wait_for
 
 SERVICES = {"203.0.113.1": "203.0.113.0/24", "2001:db8:1::1": "2001:db8:1::/48"}
 IN_RED = ["ip", "vrf", "exec", "red"]
+# `ip vrf exec` keeps one index for each name, which tests that run side by side therefore share.
+INDEXES = {"red": 50, "blue": 51}
 LONG_HOLD_TIME = 600  # so that only the carrier or BFD can end a session
 BFD = {"bfd": True, "bfd_interval_ms": 1000}  # slow enough for an emulated processor
 CONNECTED = '[[originate]]\nfrom = "connected"\npolicy = [{ then = "accept" }]\n'
@@ -75,8 +77,8 @@ class Site:
         router.more_config = "[fib]\n"
         if in_vrf:
             router.host.run("sysctl", "-qw", "net.ipv6.conf.all.keep_addr_on_down=1")
-            router.host.ip("link add red up type vrf table 10", "link set eth0 master red",
-                           "link set wan master red",
+            router.host.ip(f"link add red index {INDEXES['red']} up type vrf table 10",
+                           "link set eth0 master red", "link set wan master red",
                            "route add unreachable default metric 4278198272 vrf red",
                            "route add unreachable ::/0 metric 4278198272 vrf red")
             router.more_config += "table = 10\n"
@@ -247,7 +249,7 @@ def test_two_vrfs_with_the_same_addresses(network: Network) -> None:
     others = [Kestrel(network, asn, originate=["203.0.113.0/24"]) for asn in (64501, 64502)]
     for number, (kestrel, name, other) in enumerate(zip((red, blue), ("red", "blue"), others), 1):
         Cable(number, host, other.host)
-        host.ip(f"link add {name} up type vrf table {number}",
+        host.ip(f"link add {name} index {INDEXES[name]} up type vrf table {number}",
                 f"link set cable{number} master {name}",
                 f"address add 172.16.0.1/24 dev cable{number}")
         other.host.ip(f"address add 172.16.0.2/24 dev cable{number}")
