@@ -42,6 +42,7 @@ def test_a_neighbor_with_keys_gets_no_unsigned_session(network: Network,
     said = [check.stderr, kestrel.log()]
     if "range" not in place:
         said.append(kestrel.neighbor(unsigned)["last_error"])
+        said.append(kestrel.attempt("doctor").stdout)
     for text in said:
         assert ("this kernel lacks TCP-AO" in text) != kernel_has_tcp_ao(), text
         assert "hunter" not in text

@@ -187,12 +187,14 @@ def test_a_call_tries_each_key_and_algorithms_may_change(network: Network) -> No
         kestrel.more_config = chain(kestrel, 1, algorithm="hmac-sha1")
     near.more_config += chain(near, 2, preferred=2, algorithm="hmac-sha256-128")
     start(near, far)
+    assert "asks for TCP-AO key 1, but we prefer key 2" in near.attempt("doctor").stdout
     far.more_config = near.more_config
     chain(far, 2)
     far.reload()
     near.ctl("announce", "192.0.2.0/24")
     for kestrel, other in ((near, far), (far, near)):
         wait_equal(lambda: kestrel.neighbor(other)["key"], 2)
+    assert "TCP-AO" not in near.attempt("doctor").stdout
     # Enough for full segments, beside a longer signature.
     near.settings["originate"] = [f"2001:db8:{index:x}::/48" for index in range(2000)]
     near.reload()

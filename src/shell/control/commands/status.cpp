@@ -24,10 +24,8 @@ const char* state_of(const Neighbor& neighbor) {
 std::string last_error_of(const Neighbor& neighbor) {
   if (!neighbor.config().session.keys.empty() && !tcp_ao::is_supported())
     return tcp_ao::unsupported;
-  const std::string& link = neighbor.config().session.interface;
-  const bool is_absent = !link.empty() && !neighbor.is_established() &&
-                         if_nametoindex(link.c_str()) == 0 && errno == ENODEV;
-  return is_absent ? "this host has no interface " + link : neighbor.session().last_error();
+  if (!lacks_its_interface(neighbor)) return neighbor.session().last_error();
+  return "this host has no interface " + neighbor.config().session.interface;
 }
 
 Record key_in_use_with(const Neighbor& neighbor) {
@@ -152,6 +150,12 @@ Answer describe_neighbors(const Router& router, bool has_details, bool json) {
 }
 
 }  // namespace
+
+bool lacks_its_interface(const Neighbor& neighbor) {
+  const std::string& link = neighbor.config().session.interface;
+  return !link.empty() && !neighbor.is_established() && if_nametoindex(link.c_str()) == 0 &&
+         errno == ENODEV;
+}
 
 Answer show_summary(const Router& router, const ChangeTracker& tracker, const DaemonHooks& daemon,
                     Request& request) {
