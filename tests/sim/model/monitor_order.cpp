@@ -27,6 +27,7 @@ bool Monitor::note_markers(const LiveSession& session, std::span<const catalogs:
     statement.is_busy = is_busy;
     statement.is_outside = record.is_outside;
     statement.begins_wave |= is_busy && !record.is_outside;
+    statement.leaves_wave |= record.is_outside;
     session.socket->out.transcript.stage = record.stage;
     if (is_busy) said_busy_at_ = last_change_ = witness_.world.now();
     is_done = std::exchange(session.socket->out.transcript.has_said_busy, is_busy) && !is_busy;
@@ -40,10 +41,13 @@ void Monitor::hear_marker(Socket& socket, const Transcript::Statement& statement
   const bool was_busy = transcript.heard_busy_at > transcript.heard_done_at;
   if (statement.begins_wave || (was_busy && !transcript.heard_outside))
     transcript.end_of_wave = statement.end;
+  if (statement.leaves_wave || (statement.is_busy && transcript.heard_outside))
+    transcript.end_of_mixture = statement.end;
   if (statement.end <= transcript.end_of_wave) {
     for (const Prefix& prefix : statement.prefixes) brought_at_[prefix] = witness_.world.now();
     of_wave_.insert(statement.prefixes.begin(), statement.prefixes.end());
-  } else {
+  }
+  if (statement.end > transcript.end_of_wave || statement.end <= transcript.end_of_mixture) {
     for (const Prefix& prefix : statement.prefixes) count_change(prefix);
   }
   if (statement.is_busy) transcript.heard_outside = statement.is_outside;

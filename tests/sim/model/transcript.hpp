@@ -80,6 +80,7 @@ struct Transcript {
     std::optional<bool> is_busy;  // by its last marker
     bool is_outside = false;      // likewise
     bool begins_wave = false;     // some marker says that a wave's routes follow
+    bool leaves_wave = false;     // some marker says that other routes follow
     bool only_forgets = false;    // catalogs that have long been unused, which may be at any time
   };
   // A source of the route that a neighbor holds, and the times that `Told` had for it.
@@ -160,6 +161,7 @@ struct Transcript {
   Instant excused_until = Instant::min();  // by what the reader's other neighbors have delivered
   bool heard_outside = false;              // in the last marker read
   std::size_t end_of_wave = 0;             // of the last message read that may hold a wave's routes
+  std::size_t end_of_mixture = 0;          // of the last that may hold others beside those
   catalogs::LossRate losses;
   std::set<Question> asked_about;  // by the other end, for a Liar to answer
 };

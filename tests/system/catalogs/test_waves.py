@@ -139,7 +139,8 @@ def test_a_neighbor_that_is_never_done_or_does_not_read_stops_no_route(network: 
 
 def test_a_daemon_that_is_paused_in_a_wave_stops_no_other_route(network: Network) -> None:
     line = Line(network)
-    other = Speaker(network, 64512).attach(line.middle, "customer")
+    other = Source(network, 64512)
+    other.attach(line.middle, "customer")
     line.start()
     other.connect(line.middle)
     line.middle.wait_settled()
@@ -149,7 +150,8 @@ def test_a_daemon_that_is_paused_in_a_wave_stops_no_other_route(network: Network
         wait_for(lambda: count(line.middle, "waves_total") > waves, "the wave to spread")
         line.edge.process.send_signal(signal.SIGSTOP)
         # The source would not reply to names, so these are kept from it by its own AS.
-        other.send(tables.announcements(other, NEW, per_set=1, version=line.source.asn))
+        with other.in_a_wave():
+            other.send(tables.announcements(other, NEW, per_set=1, version=line.source.asn))
         wait_for(lambda: set(line.watcher.routes()) >= prefixes(NEW), "the other's routes")
         line.edge.process.send_signal(signal.SIGCONT)
 
@@ -184,8 +186,6 @@ def test_an_aggregate_leaves_only_after_its_specifics_have_passed_a_wave(network
     start_with(kestrel, *busy, customer, provider)
     customer.announce(condition)
     wait_equal(lambda: set(provider.routes()), {aggregate, condition})
-    customer.send(tables.announcements(customer, specifics, per_set=1))
-    wait_for(lambda: set(kestrel.routes()) >= prefixes(specifics), "the specifics")
 
     def has_left() -> bool:
         # Each passes for progress while the router waits for the other.
@@ -195,6 +195,8 @@ def test_an_aggregate_leaves_only_after_its_specifics_have_passed_a_wave(network
 
     for source in busy:
         source.mark(BUSY)
+    busy[0].swap(range(0), specifics)
+    wait_for(lambda: set(kestrel.routes()) >= prefixes(specifics), "the specifics")
     customer.withdraw(condition)
     wait_for(has_left, "the aggregate to leave")
 
