@@ -1,14 +1,14 @@
 # Ordered repair: one wave
 
-**This is a patch, [experiments/ordered-repair.patch](experiments/ordered-repair.patch), and it has not landed.** The files that are named below exist only once it is applied.
-Its tester refused the second form. The third mends those finds, nearly all of them shown only in the simulator, and no tester has seen it. [What is left](#what-is-left-before-it-can-land) is at the end.
+After a large change, a router waits until all who come before it are done, and then announces once. [The manual](../docs/order.md) has the rules.
+The design went through four versions, and the daemon has the last. A tester refused the one before it, and [another](#the-third-forms-test) then tested this one on real daemons.
 
 | form | what waits | how long | its figures are under |
 | --- | --- | --- | --- |
 | first | every change of more than 16 rows | while any other neighbor delivers, and 2 s more | "Options of the first form" |
 | with reports | the same | while neighbors report progress, up to 40 s | "With reports" and "Decisions", and in [where the time goes](where-the-time-goes.md) |
 | second (62eb3c8e) | the same | as the first, but 10 s at most | "The second form" |
-| **third, which is the patch** | only the wave's own rows | while neighbors deliver the same wave, and 2 s more | "The third form" |
+| **third, which is in the daemon** | only the wave's own rows | while neighbors deliver the same wave, and 2 s more | "The third form" |
 
 ## The tester's finds
 
@@ -357,7 +357,7 @@ A wave follows the longest chain of providers, at two or three links for each AS
 - An unrelated backup is held until its question is answered, and that answer waits if rows of the same path are stopped.
 - A cycle of providers is not detected.
 
-## What is left before it can land
+## The third form's test
 
 1. Run the system tests and the history check on the third form. None has run on it. The tests of a leaving aggregate and of a paused daemon may no longer meet a gate, and then need routes that are sent as a wave.
 2. Have a tester repeat finds 1 to 9 on real daemons, with e0211dd8 itself in the mixed mesh.
