@@ -134,8 +134,11 @@ Instant Monitor::end_of_gates(const Prefix& prefix) const {
   if (!of_wave_.contains(prefix)) return Instant::min();
   const Instant now = witness_.world.now();
   Duration round_trip{};
-  for (const auto& [index, session] : sessions_)
-    round_trip = std::max(round_trip, 2 * session.socket->cable->traits.delay);
+  // A link that has just failed may have set the time to gather.
+  for (const auto& [index, plan] : blueprint_.neighbors) {
+    round_trip =
+        std::max(round_trip, 2 * witness_.network.cable(blueprint_.self.index, index).traits.delay);
+  }
   const Instant end_of_gathering =
       std::min(now, last_change_ + longest_gathering + 3 * round_trip + 2 * worst_lag_);
   Instant end = gates_ended_at_;

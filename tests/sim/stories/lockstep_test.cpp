@@ -15,7 +15,8 @@ enum class Between : std::uint8_t { nothing, route_server, core_routers, every_w
 // The other parameters are the delay between the providers in ms, whether there are catalogs, and
 // the number of providers.
 struct Lockstep : testing::TestWithParam<std::tuple<Between, int, bool, unsigned>> {
-  Lockstep() {
+  explicit Lockstep(Order::Sizes sizes = {})
+      : net{Seed{7}, {.hold_time = 90s, .temper = {.sizes = sizes}}} {
     const Between between = get<0>(GetParam());
     std::vector<RouterIndex> cores;
     for (unsigned side = 1; side <= get<3>(GetParam()); ++side) {
@@ -72,7 +73,7 @@ struct Lockstep : testing::TestWithParam<std::tuple<Between, int, bool, unsigned
     EXPECT_EQ(gaps, 0);
   }
 
-  SimulatedExchange net{Seed{7}, {.hold_time = 90s}};
+  SimulatedExchange net;
   std::vector<RouterIndex> edges;
   RouterIndex member = net.add_router(Asn{30});
   RouterIndex shop = net.add_router(Asn{40});
@@ -102,6 +103,22 @@ INSTANTIATE_TEST_SUITE_P(Crowd, Lockstep,
                          testing::Values(std::tuple{Between::route_server, 200, false, 16U}));
 INSTANTIATE_TEST_SUITE_P(CrowdWithCores, Lockstep,
                          testing::Values(std::tuple{Between::core_routers, 200, false, 16U}));
+
+// As if the customer had a large table.
+struct LockstepInWaves : Lockstep {
+  LockstepInWaves() : Lockstep{{.large = 0, .round_trips = 0}} {}
+};
+
+TEST_P(LockstepInWaves, EndsAndTakesNoRouteFromAMember) {
+  lower_all_preferences();
+  expect_no_gap(30s);
+  expect_rest();
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, LockstepInWaves,
+                         testing::Combine(testing::Values(Between::nothing, Between::core_routers),
+                                          testing::Values(10, 200), testing::Values(true),
+                                          testing::Values(2U, 4U)));
 
 using RepeatedLockstep = Lockstep;
 

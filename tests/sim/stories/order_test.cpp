@@ -280,6 +280,17 @@ TEST_F(Carrier, NewRoutesPassGatesThatTwoNeighborsKeepClosed) {
   EXPECT_THAT(time_for_many(shop), AllOf(Gt(2s), Le(12s)));
 }
 
+TEST_F(Carrier, ARouteThatWaitsTakesItsNextChangeAlong) {
+  keep_gates_closed();
+  announce_many(shop);
+  net.advance(2s);
+  announce_many(shop, 1, 1);
+  net.advance(100ms);
+
+  EXPECT_TRUE(net.route(carrier, prefix_of(shop, 1)).value().attributes.has(community(1, 1)));
+  EXPECT_FALSE(net.route(top, prefix_of(shop, 1)));
+}
+
 TEST_F(Carrier, ADrainWaitsForNoWave) {
   announce_many(shop);
   net.settle();
