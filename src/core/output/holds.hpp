@@ -45,7 +45,7 @@ class Holds : private RowFollower {
   void review(std::span<Decision> decisions);
   // Call when all is decided. Says when to call again.
   Instant run();
-  // Ends the holds and stays that a wave makes needless.
+  // Ends the holds that a wave makes needless.
   void yield_to_wave();
   [[nodiscard]] const RowSet& active() const { return active_; }
 
