@@ -9,7 +9,7 @@ With default sizes it takes more than 2,048 groups. One attempt with real daemon
 
 **Cause:** A row of a wave skipped all of `Holds::follow`. But a wave only shows which backups are dead. It does not part routers that move in step, which is the job of stays and back-offs.
 
-**Fix:** A wave counts as the answer to a hold's question, and as nothing else. A return that still waits at a gate is no reason to stay, since no neighbor has seen it.
+**Fix:** A wave counts as the answer to a hold's question, and as nothing else. In a wave, only a second return to the same route is a reason to stay, since the first is common while spares come out.
 
 **A wrong guess:** Forbidding the stay of a route that a wave had just replaced brought back gaps in ASes of two routers.
 

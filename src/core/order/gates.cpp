@@ -25,6 +25,8 @@ void Gates::note_cause(const Decision& decision) {
   change.first = std::min(change.first, goes_up ? Stage::below : Stage::above);
 }
 
+// Its next change takes the wave's news along. If that passed, it would pass every later router
+// too.
 bool Gates::is_stopped(RowId row) const {
   return of_wave_.has(row) &&
          std::ranges::any_of(stopped_, [row](const RowSet& rows) { return rows.has(row); });
@@ -33,7 +35,6 @@ bool Gates::is_stopped(RowId row) const {
 void Gates::review(std::span<const Decision> decisions, const RowSet& brought) {
   for (const auto [row, before, after] : decisions) {
     if (before == after) continue;
-    // A stopped row's next change takes the wave's news along, and would pass every later router.
     if (brought.has(row) || is_stopped(row)) {
       of_wave_.add(row);
     } else {

@@ -46,7 +46,6 @@ class Gates : private RowFollower {
   }
   // Those of them who must wait for a row of the wave. Call only while the order is waiting.
   SlotMask stop(RowId row, Due due);
-  [[nodiscard]] bool is_stopped(RowId row) const;
   // Call in each turn. Calls `wake(row)` for those whose stages have opened.
   void release(const auto& wake) {
     for (auto stage = 0U; stage < std::to_underlying(order_.closed()); ++stage) {
@@ -70,6 +69,7 @@ class Gates : private RowFollower {
   }
   void merged(RowId row, RowId into) override;
 
+  [[nodiscard]] bool is_stopped(RowId row) const;
   void note_cause(const Decision& decision);
 
   const Table& table_;
