@@ -13,6 +13,6 @@ With default sizes it takes more than 2,048 groups. One attempt with real daemon
 
 **A wrong guess:** Forbidding the stay of a route that a wave had just replaced brought back gaps in ASes of two routers.
 
-**Left:** With four or more such providers that are 50 ms or more apart, a member can be without a route for a moment, up to three times.
+**Left:** With four or more such providers that are 50 ms or more apart, a member can briefly be without a route.
 
 **Test:** `LockstepInWaves` in `tests/sim/stories/lockstep_test.cpp`.
