@@ -17,7 +17,7 @@ The design went through four versions, and the daemon has the last. A tester ref
 | 1, 4 | Two busy neighbors, or six in turn, kept the gates closed for ever | Bounded by 10 s, and only a wave's rows wait |
 | 2, 3 | A drain sent no tags in a wave, and a leaving aggregate left a gap | Mended in the second form: such a router abstains |
 | 5, 8 | One stuck neighbor beside honest churn cost 10 s in every 14 | Mended. In the stories it costs under 2 s, once |
-| 6 | With 40% of the routers on e0211dd8, a partition took 2.5 s for 0.7 | Likely mended, since "done" waits for no hold. Nine runs took 0.53 to 0.60 s, against 0.48 to 0.60 without order. But the 40% ran 4b15e60b, and the second form was not run on that mix |
+| 6 | With 40% of the routers on e0211dd8, a partition took 2.5 s for 0.7 | Mended, since "done" waits for no hold. Nine runs took 0.53 to 0.60 s, against 0.48 to 0.60 without order. Those ran 4b15e60b, and [e0211dd8 gave the same](#the-third-forms-test) |
 | 7 | An unrelated failover had no route for 9.6 s | Mended: under 0.1 s in the story, against 9 s. A failover that is large enough to be a wave still waits |
 | 9 | Two iBGP routers sent each other the same packets for 9.8 s | Mended for changes of any size, and for two peers: under 0.05 s in the stories, against 9 s |
 
@@ -359,7 +359,36 @@ A wave follows the longest chain of providers, at two or three links for each AS
 
 ## The third form's test
 
-1. Run the system tests and the history check on the third form. None has run on it. The tests of a leaving aggregate and of a paused daemon may no longer meet a gate, and then need routes that are sent as a wave.
-2. Have a tester repeat finds 1 to 9 on real daemons, with e0211dd8 itself in the mixed mesh.
-3. Measure the third form among 2,400 daemons, and in the real filtering chain, where the simulator shows little gain. Trace the slow new prefixes of a cold start.
-4. Have someone else read the monitor's changes. It takes the router's word for which rows "done" may leave behind, judges a wave's start by all neighbors' changes together, and does not know the limit of 10 s.
+A model that wrote none of the order tested it on six cores, while compilers kept the rest of the machine busy. It found [one way to break promise 3](bugs/1200-waves-flap-in-step.md), which is mended, and [read the checks](reading-the-checks-of-order.md#the-third-form).
+
+| on real daemons, before that fix | delay |
+| --- | --- |
+| an unrelated change of 100 groups, beside any of finds 1, 4, 5 and 8 | under 0.1 s |
+| an unrelated failover (7), and the loop between two iBGP routers (9) | 0.01 s, and no loop seen |
+| another wave, beside one stuck neighbor, with or without honest churn | 1.5 to 1.85 s |
+| another wave, beside two that excuse each other, or six in turn | 9.7 to 9.8 s |
+| a failed link's 3,000 routes, beside those two | 3.9 to 4.3 s |
+
+Drains, a leaving aggregate, prefix limits, graceful restarts and upgrades in a wave did no harm. With the fix and 40% of 100 routers on e0211dd8 itself (find 6), two partitions took 0.57 and 0.60 s, against 0.52 and 0.53 for 4b15e60b.
+
+**An idle mesh with 10 ms links** makes no wave in the simulator, so every event of three shapes took exactly as long as without the order.
+Single real runs of 60 daemons agreed within about a tenth, except two partitions of 1.3 and 1.6 s, against 1.1 and 1.0. Other programs were using those cores, and the cause was not traced.
+
+**In the filtering chain, the order costs time.** 250 daemons ran on two cores, with `--members 64 --prefixes 100000 --seed 9158`. Three builds ran side by side, and changed cores between runs.
+Cells are seconds, and then millions of messages. Promise 2 allows 14 s.
+
+| | runs | cold start | partition | heal | the partition's harm, router-seconds | latest dead route, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4b15e60b, without order | 3 | 38–53; 19–22 | 21–24; 5.0–5.5 | 32–41; 13–14 | 51–80 | 14.2, 14.6, 15.5 |
+| before the fix | 1 | 51; 26 | 28; 8.6 | 40; 15 | 18 | in time |
+| with stays in waves, in two early variants | 4 | 49–**63**; 22–25 | 25–31; 8.3–11 | 32–40; 13–15 | 12–31 | in time twice, 15.4, **24.5** |
+| and with early routes held, and rule 6's pauses | 2 | 48–50; 21–23 | 28–31; 7.9–8.4 | 30–32; 13–14 | 31–44 | in time |
+| and with early routes held, and holds in place of the wave's word | 1 | 37; 19 | 28; 8.4 | 32; 14 | 37 | **23.8** |
+
+These waves outlast the limit of 10 s, and so likely fall apart. The late routes that were listed were all at one router with 40 sessions.
+The fourth row is the one to try next. It was not taken, since its two runs say little, and pauses cost the dense mesh much in the first form.
+
+**Rule 6 stays.** Standard BGP has no waves, and [broke promise 2 without it](giving-way.md#the-result) among 1,000 daemons.
+One pair of runs with 125 daemons on one core and 600,000 prefixes kept the promise either way. Its partition took 8.5 s and 5.8 million UPDATEs with the rule, and 9.0 s and 8.4 million without. Only the first made withdrawals of last resort, 970 of them.
+
+Still to do: measure this form among 2,400 daemons, and trace the slow new prefixes of a cold start.
