@@ -391,4 +391,7 @@ The fourth row is the one to try next. It was not taken, since its two runs say 
 **Rule 6 stays.** Standard BGP has no waves, and [broke promise 2 without it](giving-way.md#the-result) among 1,000 daemons.
 One pair of runs with 125 daemons on one core and 600,000 prefixes kept the promise either way. Its partition took 8.5 s and 5.8 million UPDATEs with the rule, and 9.0 s and 8.4 million without. Only the first made withdrawals of last resort, 970 of them.
 
+About 8,000 fresh seeds in all modes found two faults of the monitor, and three failures that 4b15e60b has too. One later seed is open: in `campaign --first 93000000`, a router withdraws a working route 3 s after a cut link has returned.
+That breaks no promise. The limit of 5 s after a failure likely outlives the failure.
+
 Still to do: measure this form among 2,400 daemons, and trace the slow new prefixes of a cold start.
