@@ -10,6 +10,7 @@
 #include "shell/io/scheduling.hpp"
 #include "shell/kestreld/daemon.hpp"
 #include "shell/netlink/name_tag.hpp"
+#include "shell/netlink/vrf.hpp"
 #include "shell/upgrade/rehearsal.hpp"
 
 namespace kestrel {
@@ -99,11 +100,13 @@ int run(int argc, char** argv) {
     fmt::print(stderr, "{}\n", config.error());
     return EXIT_FAILURE;
   }
+  if (config->fib) kernel::check_table_of_own_vrf(*config->fib);
   if (options->check) {
     control::SocketFile::check_place(config->control, control::Access::full);
     if (!config->read_only_control.empty())
       control::SocketFile::check_place(config->read_only_control, control::Access::read_only);
-    std::ranges::copy(warnings_of_absent_interfaces(*config), std::back_inserter(config->warnings));
+    std::ranges::copy(warnings_of_what_the_host_lacks(*config),
+                      std::back_inserter(config->warnings));
     for (const std::string& warning : config->warnings)
       fmt::print(stderr, "warning: {}\n", warning);
     fmt::print("{} is valid\n", options->config.string());
