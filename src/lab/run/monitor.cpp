@@ -115,9 +115,11 @@ Duration Monitor::pause_after_status(Daemon& daemon, const Status& before) const
 // Elsewhere it is the clock's resolution, which must be finer for events than for the cold start.
 Duration Monitor::interval(const Daemon& daemon) const {
   const auto count = static_cast<double>(fleet_.routers().size());
-  // A question costs the lab and the daemon 0.1 ms each, so this is 2% of the processors.
+  // A question costs the lab and the daemon 0.1 to 0.3 ms each. Several hosts go by the clock, so
+  // there an earlier answer saves no time.
+  const bool has_other_hosts = fleet_.routers().size() < daemons_.size();
   if (!daemon.incoming.tracked_changes)
-    return as_duration(std::max(0.2, fleet_.seconds_for_round(100)));
+    return as_duration(std::max(0.2, fleet_.seconds_for_round(has_other_hosts ? 30 : 100)));
   return as_duration(tracking_ ? std::max(0.02, count * 100e-6) : std::max(0.1, count * 300e-6));
 }
 

@@ -1,7 +1,9 @@
 #include "shell/io/crowding.hpp"
 
 #include <sched.h>
+#include <sys/stat.h>
 
+#include <cstdint>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -16,6 +18,12 @@ std::string name_of_process(const std::filesystem::path& folder) {
   return name;
 }
 
+// Linux gives /proc a link for each.
+std::int64_t most_processes() {
+  struct stat folder {};
+  return stat("/proc", &folder) == 0 ? static_cast<std::int64_t>(folder.st_nlink) : 0;
+}
+
 }  // namespace
 
 bool has_more_namesakes_on_a_core_than(int most) {
@@ -23,12 +31,17 @@ bool has_more_namesakes_on_a_core_than(int most) {
   if (sched_getaffinity(0, sizeof(ours), &ours) != 0) return false;
   const std::string own_name = name_of_process("/proc/self");
   int room = most * CPU_COUNT(&ours);
+  // The count ends once too few are left to fill the room, or a large mesh would cost its square.
+  std::int64_t uncounted = most_processes();
   std::error_code error;
   for (std::filesystem::directory_iterator entry{"/proc", error};
-       room >= 0 && entry != std::filesystem::directory_iterator{}; entry.increment(error)) {
+       room >= 0 && uncounted > room && entry != std::filesystem::directory_iterator{};
+       entry.increment(error)) {
     const auto id = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
     cpu_set_t shared{};
-    if (id == 0 || sched_getaffinity(id, sizeof(shared), &shared) != 0) continue;
+    if (id == 0) continue;
+    --uncounted;
+    if (sched_getaffinity(id, sizeof(shared), &shared) != 0) continue;
     CPU_AND(&shared, &shared, &ours);
     if (CPU_COUNT(&shared) > 0 && name_of_process(entry->path()) == own_name) --room;
   }

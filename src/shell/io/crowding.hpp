@@ -3,7 +3,7 @@
 namespace kestrel {
 
 // Whether more than so many processes of our name may run on each of our processors, on average.
-// It reads the list of all processes, so call it rarely.
+// On a host with that many, it reads the list of all processes, so call it rarely.
 bool has_more_namesakes_on_a_core_than(int most);
 
 }  // namespace kestrel

@@ -51,6 +51,12 @@ bool gains_by_quick_bfd(const NeighborConfig& neighbor) {
          relationship != Relationship::route_server_client;
 }
 
+// A packed host stalls often, and pays most for the packets that leave it. An eBGP link within the
+// host has neither fault, and its loss is the one that moves most routes.
+bool rests_on_a_packed_host(const SessionConfig& session) {
+  return !session.address.is_loopback() || session.relationship == Relationship::internal;
+}
+
 // The wildcard, unless we listen on just one address of the family.
 Address likely_local_address(const Config& config, Family family) {
   std::set<Address> addresses;
@@ -250,7 +256,7 @@ void BfdLink::patrol() {
 }
 
 bool BfdLink::has_time_to_spare() {
-  if (running_.size() > most_sessions_for_quick ||
+  if (is_packed_ || running_.size() > most_sessions_for_quick ||
       std::ranges::none_of(running_ | std::views::values, &bfd::Peer::may_be_quick))
     return false;
   if (const Instant now = Clock::now(); now >= next_census_) {
@@ -301,6 +307,7 @@ bfd::Peer BfdLink::peer_for(const Neighbor& neighbor) const {
           .timing = timing_for(config),
           .is_optional = config.bfd != BfdUse::on,
           .may_be_quick = gains_by_quick_bfd(config),
+          .always_rests = is_packed_ && rests_on_a_packed_host(session),
           .must_stay = depends_on_bfd(neighbor),
           .head_start_of_bgp = head_start_of_bgp,
           .lasting_discriminator = may_outlive_us(config) ? std::optional{lasting_discriminator(
@@ -363,6 +370,11 @@ void BfdLink::neighbor_up(const Neighbor& neighbor) {
   } else {
     configure_soon();
   }
+}
+
+void BfdLink::set_packed(bool is_packed) {
+  is_packed_ = is_packed;
+  configure_soon();
 }
 
 void BfdLink::configure_soon() {

@@ -33,6 +33,7 @@ class BfdLink : private NeighborObserver {
   // Takes up the router's neighbors as they now are. One whose port is taken goes without BFD.
   void configure();
   void configure_soon();
+  void set_packed(bool is_packed);
   // The sessions go on until this is destroyed, whatever BGP's do.
   void outlast_sessions() { outlasts_sessions_ = true; }
 
@@ -69,6 +70,7 @@ class BfdLink : private NeighborObserver {
   EventLoop::Timer configure_timer_{loop_, [this] { configure(); }};
   bool is_configure_due_ = false;
   bool outlasts_sessions_ = false;
+  bool is_packed_ = false;
   bfd::Starvation starvation_{Clock::now()};
   bool is_crowded_ = true;                           // by other daemons, for all we know
   Instant next_census_ = Clock::now() + Seconds{3};  // by when those that start with us are there

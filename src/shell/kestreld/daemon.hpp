@@ -13,6 +13,7 @@
 #include "shell/kestreld/heap.hpp"
 #include "shell/kestreld/kernel_link.hpp"
 #include "shell/kestreld/listeners.hpp"
+#include "shell/kestreld/packing.hpp"
 #include "shell/kestreld/reloader.hpp"
 #include "shell/kestreld/tcp_host.hpp"
 #include "shell/monitor/monitors.hpp"
@@ -50,6 +51,7 @@ class Daemon {
   Reloader::Outcome apply(Config config, Reloader::Kind kind);
   [[nodiscard]] std::unique_ptr<control::Server> serve_read_only(const Config& config,
                                                                  std::optional<int> inherited = {});
+  void set_packed(bool is_packed);
   void take_turn(Instant latest);
   [[nodiscard]] bool will_restart_gracefully();
   [[nodiscard]] bool drain();
@@ -78,6 +80,7 @@ class Daemon {
                       .addresses_changed = [this] { listeners_.follow_links(); }},
                      handover_};
   BfdLink bfd_{loop_, router_, links_, host_};
+  Packing packing_{loop_, std::bind_front(&Daemon::set_packed, this)};
   Discovery discovery_{loop_, router_, view_};
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); },
                           [this] { return router_.output().is_applying_roas(); }};
