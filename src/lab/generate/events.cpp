@@ -1,3 +1,4 @@
+#include <array>
 #include <fmt/format.h>
 
 #include <map>
@@ -117,11 +118,18 @@ class EventWriter {
   }
 
   void add_outage(const std::string& cut, const std::string& restore) {
+    if (recipe_.brief) wait_until_outages_are_forgotten();
     lines_.emplace(now_ + churn_lead(), cut);
     add_churn(churn_length());
     add_check(churn_length(), recipe_.brief ? "check-routes" : "check");
     lines_.emplace(now_, restore);
     add_check(0);
+  }
+
+  // A link with two outages in 10 s, or three in a minute, counts as poor and returns late.
+  void wait_until_outages_are_forgotten() {
+    now_ = std::max({now_, outages_[0] + 11, outages_[1] + 61});
+    outages_ = {now_, outages_[0]};
   }
 
   // The churn is already running when the cut comes.
@@ -205,6 +213,7 @@ class EventWriter {
   std::set<Flapper> down_;
   std::multimap<double, std::string> lines_;
   double now_ = 1;
+  std::array<double, 2> outages_{-100, -100};  // when the last two began, the latest first
 };
 
 }  // namespace

@@ -523,6 +523,13 @@ TEST_F(DefaultSpeakers, OneEndSlowsBothDirectionsAndSpeedsThemUpWithoutAnAlarm) 
   EXPECT_EQ(east.alarms + west.alarms, 0);
 }
 
+TEST_F(DefaultSpeakers, OneSessionCanRestByItself) {
+  to_west.always_rests = true;
+  east.speaker.configure({to_west}, now);
+  EXPECT_THAT(packets_in_ten_seconds(), testing::Pair(Le(14), Le(14)));
+  EXPECT_EQ(east.alarms + west.alarms, 0);
+}
+
 TEST_F(DefaultSpeakers, APacketThatIsMissedAtRestIsToldApart) {
   east.speaker.set_resting(true);
   run(3s);

@@ -35,6 +35,20 @@ TEST(Generate, TheWholeExchangeHasThreeToFortySessionsARouter) {
   }
 }
 
+TEST(Generate, BriefCutsAreTooFarApartToMakeALinkPoor) {
+  Recipe recipe{.cuts = {Victim::carrier}};
+  recipe.rounds = 3;
+  recipe.brief = true;
+  std::vector<double> cuts;
+  const Scenario scenario = parse_scenario(generate(recipe));
+  for (const Event& event : scenario.events) {
+    if (event.text.starts_with("cut-member")) cuts.push_back(event.at);
+  }
+  ASSERT_EQ(cuts.size(), 3);
+  EXPECT_GT(std::min(cuts[1] - cuts[0], cuts[2] - cuts[1]), 10);
+  EXPECT_GT(cuts[2] - cuts[0], 60);
+}
+
 TEST(Generate, EveryRouterReachesEveryPrefix) {
   for (const Shape shape : {Shape::tiered, Shape::dense, Shape::chain}) {
     for (const std::uint32_t routers : {2, 3, 9, 40, 300}) {

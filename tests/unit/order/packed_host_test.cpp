@@ -1,0 +1,53 @@
+#include <gmock/gmock.h>
+
+#include "core/order/order.hpp"
+
+namespace kestrel::packed_host_test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Slot customer = 1;
+constexpr Slot provider = 2;
+
+struct OrderOnAPackedHost : testing::Test {
+  OrderOnAPackedHost() {
+    order.set_sizes(Order::Sizes::on_a_packed_host());
+    order.set_time(now);
+    order.note_round_trip(40ms);
+    order.add(customer, Relationship::customer);
+    order.add(provider, Relationship::provider);
+  }
+
+  Duration wait_for(Marker marker) {
+    const Instant began = now;
+    order.hear(customer, marker);
+    for (Instant due = order.run(true); order.is_waiting(); due = order.run(true))
+      order.set_time(now = due);
+    return now - began;
+  }
+
+  Order order;
+  Instant now{1h};
+};
+
+TEST_F(OrderOnAPackedHost, EvenATinyFirstTableToADistantNeighborIsAWave) {
+  order.begin_transfer(provider, {.rows = 1, .prefixes = 1});
+  EXPECT_TRUE(order.is_sent_a_table(provider));
+}
+
+TEST_F(OrderOnAPackedHost, AHundredRowsStartAWaveAndOneDoesNot) {
+  EXPECT_FALSE(order.starts_wave(Order::good_news, {.rows = 1, .first = Stage::below}));
+  EXPECT_TRUE(order.starts_wave(Order::good_news, {.rows = 100, .first = Stage::below}));
+}
+
+TEST_F(OrderOnAPackedHost, GoodNewsWaitsTenSecondsForASilentNeighbor) {
+  EXPECT_EQ(wait_for({.stage = Stage::up}), 10s);
+}
+
+TEST_F(OrderOnAPackedHost, LossesWaitNoLongerThanElsewhere) {
+  EXPECT_EQ(wait_for({.stage = Stage::up, .has_losses = true}), 1s);
+}
+
+}  // namespace
+}  // namespace kestrel::packed_host_test
