@@ -6,3 +6,65 @@
 2. Which changes to turns, packets and rest help there? Ten machines with 200 daemons each answer that.
 3. Do the 10,000 survive the loss of a machine during a cut?
 4. How long does a member's cut take among 2,400 daemons on 100 machines, where the cores are half idle?
+
+All machines have 2 AMD EPYC cores and 8 GiB, in two sites with a round trip of 40 ms and 0.1% loss. Their speeds differ by up to a factor of two, and every figure is one run.
+Meshes have `--prefixes 900000 --set-size 6.5 --heavy-tail --ipv6 0.2 --multi-origin 0.02 --churn 10 --churn-seconds 4 --brief`. [Where the time goes](where-the-time-goes.md#10000-daemons-on-packed-hosts) has the final run.
+
+## The problem: no wave formed
+
+With ordered repair (3f096828), the cold start of 10,000 daemons (seed 9110, 2,500 members) had not ended after 180 s. It ran into the first cut, and 27 links were suspected. A daemon sent 49,000 messages, and gave up 20 waits.
+
+The order's numbers suit a router with its own processor. Most members own fewer than 257 prefixes, so their first tables are no wave. A daemon with a hundredth of a core seldom decides 2,048 rows in a second. And its neighbors are seconds late with each step.
+
+| cold start, on one set of machines | messages for a daemon | outcome |
+| --- | --- | --- |
+| 3f096828, on fresh memory | 49,000 | half done after 111 s, and not ended after 180 |
+| 30 times the patience, 100 s at most, no wait of 100 round trips, and BFD at rest | 25,000 after 90 s | stopped then, with the cores still busy and few routers done |
+| and every first table or 64 rows a wave | 16,700 | half after 84 s, 90% after 101, the last after 127 |
+
+The last run's tail of 26 s ended on the machine that lost most to its hypervisor. It is 78% busy at rest, of which 31 points are stolen. That run's partition kept some dead routes for 14.02 s, so longer patience is now only for good news.
+
+## The design
+
+A host is *packed* if it has over 85 Kestrels for each core. It then has other sizes for the order, and BFD rests on all sessions but eBGP within the host. No other host behaves differently.
+
+| how to know | why not |
+| --- | --- |
+| the daemon's own wait for a core | It is highest in a flood and gone behind a closed gate, which is when it is needed. Hubs and small routers would also disagree. Not built |
+| a setting | The default must be right |
+| **counting processes** | Chosen, since quick BFD does so already. It cannot see other containers |
+
+The count would cost the square of the mesh. So it begins with the number of all processes, which is the link count of `/proc`, and stops once too few are left.
+The 85 is not derived. It lies between the 75 for which the order was tuned and the 95 of the emptiest machine here. **Whether 75 would gain too was not measured.**
+
+## Each change alone
+
+Four slices of ten machines ran side by side, each with 2,000 daemons in 800 members (seed 9120). Their memory had been written to once. Each slice first ran with the packed host's rules, and then with one change. Cells are seconds, as with the rules → with the change.
+
+| change | cold start | partition | heal | besides |
+| --- | --- | --- | --- | --- |
+| BFD keeps its pace | 77 → 82 | 18 → 28 | 11 → 19 | 875 late withdrawals, and 58% busy at rest for about 22% |
+| the order keeps its usual sizes | 72 → 72 | 16 → 16 | 9.5 → 19 | 2.4 times the messages in the cold start |
+| only the 2,048 rows stay | 72 → 67 | 16 → 20 | 9.5 → 17 | |
+| no yield | 77 → 114 | 18 → 32 | 11 → 24 | 128 false suspicions, and 82 late withdrawals |
+| ten times the patience for losses too | 85 → 77 | 22 → 20 | 14 → 14 | not taken |
+| slices of 100 ms | 85 → 77 | 22 → 20 | 14 → 14 | not taken |
+| [a sleep](experiments/pacing-turns.patch) of 120 ms between quick turns | 78 → 81 | 16 → 21 | 13 → 13 | not taken |
+| one of 600 ms, behind closed gates only | 78 → 83 | 16 → 19 | 13 → 18 | not taken |
+
+Patience for losses cannot affect a cold start, so its row shows the noise: a tenth. The order's sizes gain nothing in a slice's cold start, which has a third of the members.
+
+**The yield works on many machines.** The study's guess that it did nothing there was wrong. The lab's *turns* probably mislead on such hosts, because they count each time that a tunnel's thread interrupts a daemon.
+**Pacing gains nothing,** since a daemon already waits for a core for two thirds of the time.
+
+On one machine, 250 daemons with 500,000 prefixes ran on two cores, beside compilers of idle priority. Cells are two runs without the rules, and two with them. All passed the lab's checks.
+
+| mesh, seed | cold start | fault | its end |
+| --- | --- | --- | --- |
+| dense, a carrier's cut, 9301 | 14.7, 13.4 → 14.2, 10.7 | 1.4, 2.1 → 1.4, 2.0 | 2.0, 2.2 → 2.3, 1.8 |
+| tiered, a partition, 9302 | 10.2, 10.0 → 9.9, 9.2 | 1.7, 1.8 → 1.4, 1.4 | 1.4, 1.5 → 0.8, 1.2 |
+
+Two smaller changes were not measured apart. A daemon at rest reads its control group's dozen files every 10 s and not each second, and on several hosts the lab asks 30 daemons a second for each core and not 100.
+The routing threads' share of a resting machine was 7% before both, and 4.6% in a slice after.
+
+**Not tried:** keeping names behind the gates, and fetching a catalog from the same host where it can be had there. Both aim at the tunnels' share of the cold start.
