@@ -26,7 +26,7 @@ class Order {
     // A wave may take so many, so large changes start one only once they have kept coming for as
     // long. A repair that is over by then has gone faster without (journal/ordered-repair.md).
     unsigned round_trips = 100;
-    unsigned stretch = 1;  // of the patience for a neighbor, in a wave of good news
+    unsigned stretch = 1;                 // of the patience for a neighbor, in a wave of good news
     Duration longest_wait = Seconds{10};  // likewise
 
     // There a router decides few rows in a second, and is seconds late with each step. Round trips

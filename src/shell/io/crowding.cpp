@@ -20,7 +20,7 @@ std::string name_of_process(const std::filesystem::path& folder) {
 
 // Linux gives /proc a link for each.
 std::int64_t most_processes() {
-  struct stat folder {};
+  struct stat folder{};
   return stat("/proc", &folder) == 0 ? static_cast<std::int64_t>(folder.st_nlink) : 0;
 }
 
