@@ -30,11 +30,12 @@ A host is *packed* if it has over 85 Kestrels for each core. It then has other s
 
 | how to know | why not |
 | --- | --- |
-| the daemon's own wait for a core | It is highest in a flood and gone behind a closed gate, which is when it is needed. Hubs and small routers would also disagree. Not built |
+| the daemon's own wait for a core | It is highest in a flood and gone behind a closed gate, which is when it is needed. Hubs and small routers would also disagree. Both are reasoned, and it was not built |
 | a setting | The default must be right |
 | **counting processes** | Chosen, since quick BFD does so already. It cannot see other containers |
 
 The count would cost the square of the mesh. So it begins with the number of all processes, which is the link count of `/proc`, and stops once too few are left.
+**This is a switch on the host's load, which the order was designed to do without,** and it lengthens the bound for one stuck neighbor from 2 s to 19. Better would be a patience that follows from what the daemon measures, or from the wave's size. No such rule has been tried.
 The 85 is not derived. It lies between the 75 for which the order was tuned and the 95 of the emptiest machine here. **Whether 75 would gain too was not measured.**
 
 ## Each change alone
