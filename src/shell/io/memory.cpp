@@ -18,6 +18,7 @@
 #include <utility>
 
 #include "core/base/file_descriptor.hpp"
+#include "core/base/time.hpp"
 #include "shell/io/control_group.hpp"
 #include "shell/io/last_reserve.hpp"
 
@@ -60,6 +61,11 @@ std::int64_t resource_limit(__rlimit_resource resource) {
   rlimit limit{};
   getrlimit(resource, &limit);
   return static_cast<std::int64_t>(std::min<rlim_t>(limit.rlim_cur, unlimited));
+}
+
+void read_resource_limits() {
+  most_address_space = resource_limit(RLIMIT_AS);
+  most_data = resource_limit(RLIMIT_DATA);
 }
 
 // The machine's memory, or the limit of our control group, of version 2 or 1. Above
@@ -135,9 +141,23 @@ MemoryUse memory_use() {
 }
 
 void read_memory_limits() {
-  most_address_space = resource_limit(RLIMIT_AS);
-  most_data = resource_limit(RLIMIT_DATA);
+  read_resource_limits();
   most_resident = physical_limit();
+}
+
+void refresh_memory_limits() {
+  constexpr std::size_t growth_that_counts = 4 << 20;
+  static Instant next_reading;
+  static std::size_t resident_then = 0;
+  const std::size_t resident = memory_use().resident;
+  if (Clock::now() < next_reading && resident < resident_then + growth_that_counts &&
+      std::cmp_less(resident, most_resident / 16)) {
+    read_resource_limits();
+    return;
+  }
+  next_reading = Clock::now() + Seconds{10};
+  resident_then = resident;
+  read_memory_limits();
 }
 
 std::int64_t memory_limit() {
