@@ -185,7 +185,8 @@ class Plan {
       const auto [in, out] = forecast_->tally(fate);
       const std::size_t changes = in.gained + in.lost + out.gained + out.lost + out.changed;
       const std::size_t taken = taken_by(fate.neighbor);
-      if (fate.kind == SessionFate::Kind::kept && changes + taken == 0) continue;
+      if (fate.kind == SessionFate::Kind::kept && changes + taken == 0 && fate.reason.empty())
+        continue;
       records.push_back({{"kind", "neighbor"},
                          {"name", fate.name},
                          {"session", kinds.at(std::to_underlying(fate.kind))},
