@@ -3,14 +3,14 @@
 **Problem.** A collector with 100 full feeds (90 million routes) took 33 to 35 s on one thread, and so did a router with 100 providers. The targets were 5 s and 20 s, and the estimated limit is 0.7 s.
 Half of the profile was in the rows. Each offer loaded its row's eight cache lines, searched them through the table of owners, shifted half of them, and now and then moved the row.
 
-They now take 20 to 23 s, so **both targets are missed**. These are all runs of `python3 -m large transit --feeds 100 --clients 1` with the real table, in turn, with four cores for the router.
+They now take 22 to 24 s, so **both targets are missed**. These are all runs of `python3 -m large transit --feeds 100 --clients 1` with the real table, in turn, with four cores for the router.
 
 | seconds (CPU seconds) | with `--collector` | as providers | peak MiB | 99% of unrelated changes, s |
 | --- | --- | --- | --- | --- |
 | e0211dd8 | 34.8 (33.0) | 36.4 (35.0), 37.0 (35.8) | 1,365 | 0.11 to 0.13 |
 | 3f096828 | 34.2 (32.7), 34.9 (34.0) | 34.1 (33.1) | 1,366 | 0.10 to 0.11 |
 | before the rule of 24 tables | 20.4 (26.6), 20.4 (27.4) | 21.0 (27.4) | 1,374 | 0.06 to 0.08 |
-| now | 22.1 (29.4), 23.0 (30.6) | 21.8 (30.3) | 1,374 | 0.07 to 0.08 |
+| now | 22.1 (29.4), 23.0 (30.6) | 21.8 (30.3), and 23.9 (31.6) beside tests | 1,376 | 0.07 to 0.08 |
 
 On one core, 4 and 20 providers take as long and as much memory as before. With 40 they took 11.8 s against 14.7, and 603 MiB against 571. The crowded mesh was not measured, and its catalogs keep it off these paths.
 
