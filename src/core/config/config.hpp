@@ -51,6 +51,7 @@ struct SessionConfig {
   std::optional<std::uint16_t> tcp_mss;
   GracefulRestart graceful_restart = GracefulRestart::by_default;
   AddPath add_path = AddPath::off;
+  bool flowspec = false;  // for the same families
 
   // The largest in either direction, or 0 for whatever the link takes. TCP cannot slow below one
   // segment, so any beyond a jumbo frame's can jam a narrow tunnel.
@@ -100,6 +101,7 @@ struct NeighborConfig {
   std::optional<std::uint64_t> max_origins;
   bool stays_down_over_limit = false;
   std::optional<Seconds> max_prefixes_restart;
+  std::uint32_t max_filters = 1000;
   bool reflector_client = false;
   bool send_backup = false;  // our best eBGP route, while an iBGP one is installed
   DefaultRoute default_route = DefaultRoute::no;
@@ -226,6 +228,7 @@ struct Config {
   std::vector<Origination> originations;
   std::vector<NeighborConfig> neighbors;
   std::optional<FibConfig> fib;
+  bool installs_filters = false;               // FlowSpec's, in nftables
   bool blackholes = false;                     // some neighbor has `blackhole`
   std::shared_ptr<const ServerPolicy> server;  // set if some neighbor is a route-server client
   std::vector<Server> rpki_caches;

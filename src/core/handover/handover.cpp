@@ -140,6 +140,7 @@ void save(Router& router, Saver& state) {
   save_received_routes(router, state);
   save_hiding(router, state);
   save_our_numbers(router, state);
+  save_flow_rules(router, state);
   save_path_lists(router, state);
   save_sent_routes(router, state);
   router.rib().housekeeper().carry(state);
@@ -161,6 +162,7 @@ std::vector<std::string> load(Router& router, Loader& state, Instant now,
   finish_table(router, now);
   load_conditional_routes(router, state, now);
   load_our_numbers(loading);
+  load_flow_rules(loading);
   load_path_lists(loading);
   std::vector<std::string> differing = load_sent_routes(loading);
   router.rib().housekeeper().carry(state);

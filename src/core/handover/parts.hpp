@@ -71,6 +71,9 @@ void load_received_routes(Loading& loading);
 void save_our_numbers(Router& router, Saver& state);
 void load_our_numbers(Loading& loading);
 
+void save_flow_rules(Router& router, Saver& state);
+void load_flow_rules(Loading& loading);
+
 void save_path_lists(Router& router, Saver& state);
 void load_path_lists(Loading& loading);
 void save_sent_routes(Router& router, Saver& state);

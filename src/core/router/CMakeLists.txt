@@ -1,1 +1,1 @@
-kestrel_library(router kestrel_session kestrel_selection kestrel_import kestrel_add_path kestrel_fib)
+kestrel_library(router kestrel_session kestrel_selection kestrel_import kestrel_add_path kestrel_fib kestrel_flowspec)

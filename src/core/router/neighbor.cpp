@@ -4,6 +4,7 @@
 
 #include "core/policy/interim_filter.hpp"
 #include "core/policy/roa_table.hpp"
+#include "core/router/flow_router.hpp"
 #include "core/router/higher_limit.hpp"
 #include "core/router/other_ways.hpp"
 #include "core/router/received_paths.hpp"
@@ -514,6 +515,9 @@ std::expected<void, Notification> Neighbor::update_received(Bytes body, Instant 
   Rib& rib = parts_.rib;
   const auto update = decode(body, now);
   if (!update) return std::unexpected(update.error());
+  if (parts_.flows && !((*update)->other_reach.empty() && (*update)->other_unreach.empty())) {
+    if (auto taken = parts_.flows->receive(*this, **update, now); !taken) return taken;
+  }
   if (const auto family = (*update)->end_of_rib;
       family && std::exchange(still_sending_[*family], false)) {
     for (const Slot slot : slots_) rib.stale_routes().expire(slot, *family);
@@ -560,6 +564,10 @@ std::expected<Update*, Notification> Neighbor::decode(Bytes body, Instant now) {
 }
 
 void Neighbor::refresh_requested(Family family) { parts_.rib.exporter().resend(slot_, family); }
+
+void Neighbor::flowspec_requested(Family family) {
+  if (parts_.flows) parts_.flows->resend(slot_, family);
+}
 
 // Rejected routes are stored too, so they count towards the limit.
 std::expected<void, Notification> Neighbor::commit_input() {

@@ -45,6 +45,7 @@ struct LimitUse {
 };
 
 class Neighbor;
+class FlowRouter;
 class ReceivedPaths;
 
 using Slots = boost::container::small_vector<Slot, 4>;
@@ -97,6 +98,7 @@ struct RouterParts {
   Instant remembered_until = Instant::min();
   // A further one for that neighbor, for as long as it exists. Nothing if there are no more.
   std::function<std::optional<Slot>(Neighbor&)> lend_slot{};
+  std::shared_ptr<FlowRouter> flows{};  // null until FlowSpec is first used
 
   // The latest stand-in for RPKI records, or a new one.
   std::shared_ptr<const RoaTable> awaited_roas();
@@ -274,6 +276,7 @@ class Neighbor : private SessionListener {
   [[nodiscard]] bool has_paused() const override { return reading_.is_paused; }
   void take_more_updates(Bytes& input) override;
   void refresh_requested(Family family) override;
+  void flowspec_requested(Family family) override;
   [[nodiscard]] bool may_establish() const override { return parts_.rib.is_vacant(slot_); }
   // A route server offers no catalogs, since a client's second choice is found only among loose
   // offers. Nor does a router with a log of UPDATEs, which would miss their routes.

@@ -98,11 +98,14 @@ class Router {
   [[nodiscard]] LiveRoutes& live_routes() { return parts_.rib.originator().live(); }
   [[nodiscard]] ConditionalRoutes& conditional_routes() { return conditional_; }
   [[nodiscard]] const ConditionalRoutes& conditional_routes() const { return conditional_; }
+  // Null until FlowSpec is first used.
+  [[nodiscard]] FlowRouter* flows() const { return parts_.flows.get(); }
+  FlowRouter& use_flows();
   // Null unless follow_host() has been called.
   [[nodiscard]] const NetworkView* host_view() const { return host_view_; }
   // Null without [fib].
   [[nodiscard]] const KernelTable* kernel() const { return parts_.rib.kernel(); }
-  void resend(Slot slot, Family family) { parts_.rib.exporter().resend(slot, family); }
+  void resend(Slot slot, Family family);
   // For handovers, tests and checkers.
   [[nodiscard]] Rib& rib() { return parts_.rib; }
   [[nodiscard]] const Rib& rib() const { return parts_.rib; }

@@ -85,6 +85,7 @@ Open make_open(Speaker self, const SessionConfig& neighbor, bool offers_catalogs
             .extended_messages = true};
   // Also one for which the link has no address yet, since only a reset could add it later.
   open.families = neighbor.families;
+  if (neighbor.flowspec) open.flowspec = neighbor.families;
   open.extended_next_hop = open.families.ipv4 && neighbor.address.family() == Family::ipv6;
   if (const auto roles = roles_for(neighbor.relationship)) open.role = roles->ours;
   if (neighbor.negotiates_meds) open.reflects = reflects;
@@ -134,7 +135,10 @@ std::expected<Agreement, Notification> negotiate(const Open& ours, const Open& t
   }
   const PerFamily<bool> families{ours.families.ipv4 && theirs.families.ipv4,
                                  ours.families.ipv6 && theirs.families.ipv6};
-  if (!families.ipv4 && !families.ipv6) {
+  const bool has_flowspec = std::ranges::any_of(all_families, [&](Family family) {
+    return ours.flowspec[family] && theirs.flowspec[family];
+  });
+  if (!families.ipv4 && !families.ipv6 && !has_flowspec) {
     const Buffer wanted = encode_capabilities({.families = ours.families});  // RFC 5492 §5
     return std::unexpected(Notification{ErrorCode::unsupported_capability,
                                         "no address family in common",

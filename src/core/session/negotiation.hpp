@@ -31,6 +31,10 @@ struct Agreement {
   // Those in which we send path identifiers. The dialect has those in which they come.
   [[nodiscard]] PerFamily<bool> sent_with_path_ids() const;
 
+  [[nodiscard]] bool has_flowspec(Family family) const {
+    return ours.flowspec[family] && theirs.flowspec[family];
+  }
+
   [[nodiscard]] Features features() const {
     return catalogs ? ours.features & theirs.features : Features{};
   }

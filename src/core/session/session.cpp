@@ -250,6 +250,8 @@ bool Session::request_refresh(Instant now) {
     if (established_->agreement.families[family]) {
       encode_route_refresh(family, established_->output());
     }
+    if (established_->agreement.has_flowspec(family))
+      encode_route_refresh(family, established_->output(), flowspec_safi);
   }
   established_->flush(now);
   return true;
@@ -360,6 +362,8 @@ std::expected<void, Notification> Session::handle_established(Message message, I
   if (message.type == MessageType::route_refresh) {
     if (const auto family = decode_route_refresh(message.body))
       listener_.refresh_requested(*family);
+    if (const auto family = decode_route_refresh(message.body, flowspec_safi))
+      listener_.flowspec_requested(*family);
     if (const auto reflects = decode_reflector_notice(message.body);
         reflects && established_->agreement.tells_who_reflects()) {
       established_->neighbor_reflects = *reflects;

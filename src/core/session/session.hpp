@@ -39,6 +39,7 @@ class SessionListener {
   // After an UPDATE, the listener may take more whole ones off the input that follows it.
   virtual void take_more_updates(Bytes& /*input*/) {}
   virtual void refresh_requested(Family family) = 0;
+  virtual void flowspec_requested(Family /*family*/) {}
   // While false, which should be briefly, the session neither dials nor sends its first KEEPALIVE.
   [[nodiscard]] virtual bool may_establish() const = 0;
   // Whether the next OPEN may offer them, if the settings allow it.

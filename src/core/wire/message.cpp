@@ -74,21 +74,21 @@ void encode_keepalive(Buffer& out) {
   finish_message(begin_message(MessageType::keepalive, out), out);
 }
 
-void encode_route_refresh(Family family, Buffer& out) {
+void encode_route_refresh(Family family, Buffer& out, std::uint8_t safi) {
   const std::size_t start = begin_message(MessageType::route_refresh, out);
   out.u16(afi_of(family));
   out.u8(0);
-  out.u8(unicast_safi);
+  out.u8(safi);
   finish_message(start, out);
 }
 
-std::optional<Family> decode_route_refresh(Bytes body) {
+std::optional<Family> decode_route_refresh(Bytes body, std::uint8_t wanted_safi) {
   Reader reader{body};
   const std::uint16_t afi = reader.u16();
   const std::uint8_t subtype = reader.u8();
   const std::uint8_t safi = reader.u8();
   if (subtype != 0) return std::nullopt;  // RFC 7313's markers, which we did not offer
-  return family_of(afi, safi);
+  return safi == wanted_safi ? family_of(afi, unicast_safi) : std::nullopt;
 }
 
 void encode_reflector_notice(bool reflects, Buffer& out) {

@@ -26,6 +26,7 @@ inline constexpr std::size_t empty_update_size = header_size + 4;
 inline constexpr std::size_t classic_message_limit = 4096;
 inline constexpr std::size_t extended_message_limit = 65535;  // RFC 8654
 inline constexpr std::uint8_t unicast_safi = 1;
+inline constexpr std::uint8_t flowspec_safi = 133;
 
 struct Message {
   MessageType type{};
@@ -71,9 +72,9 @@ constexpr std::uint16_t afi_of(Family family) { return family == Family::ipv4 ? 
 std::optional<Family> family_of(std::uint16_t afi, std::uint16_t safi);
 
 void encode_keepalive(Buffer& out);
-void encode_route_refresh(Family family, Buffer& out);
+void encode_route_refresh(Family family, Buffer& out, std::uint8_t safi = unicast_safi);
 // The family to send again; nothing if the request is to be ignored.
-std::optional<Family> decode_route_refresh(Bytes body);
+std::optional<Family> decode_route_refresh(Bytes body, std::uint8_t wanted_safi = unicast_safi);
 // A ROUTE-REFRESH of a private subtype, which amends Open::reflects.
 void encode_reflector_notice(bool reflects, Buffer& out);
 std::optional<bool> decode_reflector_notice(Bytes body);

@@ -150,7 +150,10 @@ class OpenDecoder {
         multiprotocol_ = true;
         const std::uint16_t afi = value.u16();
         value.u8();
-        if (const auto family = family_of(afi, value.u8())) open_.families[*family] = true;
+        const std::uint8_t safi = value.u8();
+        const auto family = family_of(afi, unicast_safi);
+        if (family && safi == unicast_safi) open_.families[*family] = true;
+        if (family && safi == flowspec_safi) open_.flowspec[*family] = true;
         return;
       }
       case Capability::extended_next_hop:
@@ -220,6 +223,12 @@ Buffer encode_capabilities(const Open& open) {
     begin(Capability::multiprotocol, 4);
     out.u16(afi_of(family));
     out.u16(unicast_safi);
+  }
+  for (const Family family : all_families) {
+    if (!open.flowspec[family]) continue;
+    begin(Capability::multiprotocol, 4);
+    out.u16(afi_of(family));
+    out.u16(flowspec_safi);
   }
   if (open.route_refresh) begin(Capability::route_refresh, 0);
   if (open.extended_next_hop) {

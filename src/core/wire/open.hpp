@@ -50,6 +50,7 @@ struct Open {
   PerFamily<AddPath> add_path{};
   bool has_unknown_capability = false;  // only read, never sent
   Features features{};                  // sent only along with `catalogs`
+  PerFamily<bool> flowspec{};
 
   [[nodiscard]] bool is_from_kestrel() const { return catalogs || has_other_version; }
   // Some settings turn off both of Kestrel's own capabilities, so their absence proves nothing.

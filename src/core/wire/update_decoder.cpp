@@ -101,6 +101,7 @@ constexpr std::size_t longest_empty_mp_unreach = 7;  // with an extended length
 void UpdateDecoder::start(UpdateDialect dialect) {
   dialect_ = dialect;
   update_.withdrawn = {};
+  update_.other_reach = update_.other_unreach = {};
   for (Announcement& announcement : update_.announced) {
     announcement.nlri = {};
     announcement.link_local_next_hop.reset();
@@ -307,6 +308,7 @@ bool UpdateDecoder::read_value(const RawAttribute& attribute) {
   reader.u8();  // reserved
   if (!reader.ok()) return false;
   has_mp_prefixes_ = !reader.empty();
+  if (!family) update_.other_reach = value;
   if (!family) return true;
 
   Announcement& announcement = update_.announced[1];
@@ -327,6 +329,7 @@ bool UpdateDecoder::read_value(const RawAttribute& attribute) {
   const std::uint16_t afi = reader.u16();
   const std::optional<Family> family = family_of(afi, reader.u8());
   if (!reader.ok()) return false;
+  if (!family) update_.other_unreach = value;
   if (!family) return true;
   if (reader.empty()) update_.end_of_rib = family;
   return take_withdrawn(1, {*family, reader.rest()});

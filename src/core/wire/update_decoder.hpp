@@ -46,6 +46,9 @@ struct Update {
   // One for each prefix, but only where the dialect has them for that field's family.
   std::array<std::vector<PathIdentifier>, 2> withdrawn_ids{};
   std::array<std::vector<PathIdentifier>, 2> announced_ids{};
+  // The values of MP_REACH_NLRI and MP_UNREACH_NLRI, if they are not for unicast.
+  Bytes other_reach{};
+  Bytes other_unreach{};
 };
 
 // Reads UPDATEs with the error handling of RFC 7606. It reuses its memory from one to the next.

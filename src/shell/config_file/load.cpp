@@ -27,6 +27,7 @@ constexpr auto file_keys = std::to_array<std::string_view>({
     "prefix_list",
     "rpki",
     "fib",
+    "flowspec",
     "metrics",
     "bmp",
     "mrt",
@@ -54,6 +55,7 @@ constexpr auto router_keys = std::to_array<std::string_view>({
 });
 constexpr auto rpki_keys = std::to_array<std::string_view>({"caches", "file"});
 constexpr auto metrics_keys = std::to_array<std::string_view>({"listen"});
+constexpr auto flowspec_keys = std::to_array<std::string_view>({"install"});
 constexpr auto bmp_keys = std::to_array<std::string_view>({"collectors", "after_policy"});
 constexpr auto mrt_keys = std::to_array<std::string_view>({"folder", "rotate"});
 
@@ -203,6 +205,8 @@ Config read_config(const Section& file, const Config* running) {
     const Section bmp = value->section(bmp_keys);
     config.bmp = {read_servers(bmp, "collectors", read_endpoint), bmp.flag("after_policy")};
   }
+  if (const auto value = file.find("flowspec"))
+    config.installs_filters = value->section(flowspec_keys).flag("install");
   if (const auto value = file.find("mrt")) config.mrt = read_mrt(value->section(mrt_keys));
   read_originated(router, running, config);
   config.originations = read_originations(file);

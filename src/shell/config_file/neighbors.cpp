@@ -55,6 +55,8 @@ constexpr auto neighbor_keys = std::to_array<std::string_view>({
     "reflector_client",
     "add_path",
     "send_backup",
+    "flowspec",
+    "max_filters",
     "ours",
     "blackhole",
     "default_route",
@@ -174,6 +176,7 @@ SessionConfig read_session(const Section& neighbor, Asn own_asn, const SessionCo
   if (const auto value = neighbor.find("tcp_mss"))
     session.tcp_mss = value->number<std::uint16_t>(88, 32'767);  // Linux's bounds
   session.graceful_restart = read_graceful_restart(neighbor, defaults.graceful_restart);
+  session.flowspec = neighbor.flag("flowspec");
   if (const auto value = neighbor.find("add_path")) {
     session.add_path = static_cast<AddPath>(
         value->one_of(std::to_array<std::string_view>({"off", "receive", "send", "both"})));
@@ -245,6 +248,8 @@ NeighborConfig read_neighbor(const Section& section, Asn own_asn, const SessionC
     neighbor.bfd_multiplier = value->number<std::uint8_t>(2);
   }
   neighbor.avoid_poor_link = section.flag("avoid_poor_link", true);
+  if (const auto value = section.find("max_filters"))
+    neighbor.max_filters = value->number<std::uint32_t>(0, 100'000);
   if (const auto value = section.find("max_prefixes")) {
     neighbor.max_prefixes = value->number<std::uint32_t>(1);
   }

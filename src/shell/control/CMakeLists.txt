@@ -1,1 +1,1 @@
-kestrel_library(control kestrel_forecast kestrel_config_file kestrel_monitor kestrel_rpki kestrel_netlink)
+kestrel_library(control kestrel_forecast kestrel_config_file kestrel_monitor kestrel_rpki kestrel_nftables)

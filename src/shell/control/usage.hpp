@@ -22,6 +22,7 @@ inline constexpr auto usages = std::to_array<Usage>({
     {"show received", "NEIGHBOR [FILTER...]", "A neighbor's routes, before policy"},
     {"show advertised", "NEIGHBOR [FILTER...]", "The routes that a neighbor holds from us"},
     {"show unexported", "NEIGHBOR [FILTER...]", "The routes that are kept from it, and why"},
+    {"show filters", "", "The FlowSpec rules, in the order in which they apply"},
     {"show rpki", "", "Each RPKI cache's state and records"},
     {"show bmp", "", "The BMP collectors"},
     {"show metrics", "", "The metrics, in Prometheus's text format"},
@@ -38,6 +39,9 @@ inline constexpr auto usages = std::to_array<Usage>({
     {"announce", "PREFIX [COMMUNITY...] | --file FILE [--lease SECONDS]",
      "Originate prefixes, until the lease ends"},
     {"withdraw", "PREFIX | --file FILE", "Undo an announce"},
+    {"filter", "MATCH... discard|accept|rate BYTES_PER_SECOND [--lease SECONDS]",
+     "Originate a FlowSpec rule"},
+    {"unfilter", "MATCH...", "Undo a filter"},
     {"drain", "NEIGHBOR [--wait SECONDS] [--keep] [--message TEXT]",
      "Move traffic away, and then disable"},
     {"disable", "NEIGHBOR [--message TEXT]", "Close the session, and keep it closed"},
@@ -54,6 +58,9 @@ inline constexpr auto usages = std::to_array<Usage>({
 inline constexpr std::string_view usage_notes =
     "NEIGHBOR is a name, an address, or ADDRESS:PORT.\n"
     "FILTER is --within PREFIX, --family ipv4|ipv6, --neighbor NEIGHBOR, --origin-as ASN,\n"
-    "--via-as ASN or --community COMMUNITY.";
+    "--via-as ASN or --community COMMUNITY.\n"
+    "MATCH is destination or source with a prefix; protocol, port, destination-port, source-port,\n"
+    "icmp-type, icmp-code, length, dscp or flow-label with numbers such as 53,1024-2048;\n"
+    "or tcp-flags or fragment with flags such as syn+!ack,rst.";
 
 }  // namespace kestrel::control

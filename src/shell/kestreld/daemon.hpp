@@ -4,6 +4,7 @@
 
 #include "core/router/router.hpp"
 #include "shell/control/commands.hpp"
+#include "shell/control/commands/filters.hpp"
 #include "shell/control/socket/server.hpp"
 #include "shell/io/event_loop.hpp"
 #include "shell/io/expendable.hpp"
@@ -50,6 +51,7 @@ class Daemon {
   Reloader::Outcome apply(Config config, Reloader::Kind kind);
   [[nodiscard]] std::unique_ptr<control::Server> serve_read_only(const Config& config,
                                                                  std::optional<int> inherited = {});
+  void enforce_filters(const Config& config);
   void take_turn(Instant latest);
   [[nodiscard]] bool will_restart_gracefully();
   [[nodiscard]] bool drain();
@@ -78,6 +80,7 @@ class Daemon {
                       .addresses_changed = [this] { listeners_.follow_links(); }},
                      handover_};
   BfdLink bfd_{loop_, router_, links_, host_};
+  control::EnforcerSlot enforcer_;
   Discovery discovery_{loop_, router_, view_};
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); },
                           [this] { return router_.output().is_applying_roas(); }};

@@ -1,6 +1,8 @@
 // The daemon's two ends of `kestrelctl upgrade`.
 
+#include "core/router/flow_router.hpp"
 #include "shell/kestreld/daemon.hpp"
+#include "shell/nftables/enforcer.hpp"
 
 namespace kestrel {
 
@@ -25,6 +27,7 @@ upgrade::State Daemon::describe() {
                        .sockets = host_.describe_sessions(),
                        .control = control_server_.descriptor()};
   if (read_only_server_) state.read_only_control = read_only_server_->descriptor();
+  if (enforcer_) state.nftables = enforcer_->descriptor();
   return state;
 }
 
@@ -57,6 +60,8 @@ void Daemon::load(upgrade::Takeover& takeover) {
   takeover.load_router(router_, {.neighbors_known = [this] { kernel_.follow_roster(); },
                                  .routes_known = [this] { kernel_.adopt_routes(); }});
   kernel_.drop_leftovers();
+  if (state.nftables)
+    enforcer_ = std::make_shared<nftables::Enforcer>(loop_, router_, state.nftables);
   commands_.tracker().take_over(state.tracking);
 }
 
@@ -67,6 +72,8 @@ void Daemon::commit(upgrade::Takeover& takeover) {
     bfd_.start(takeover.take_bfd());
   });
   router_.live_routes().extend_leases(Clock::now() - takeover.state().frozen_at);
+  if (FlowRouter* flows = router_.flows())
+    flows->extend_leases(Clock::now() - takeover.state().frozen_at);
   kernel_.end_sessions_without_carrier();
 }
 

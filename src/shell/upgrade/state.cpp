@@ -47,6 +47,7 @@ void carry_shell(auto& archive, auto& state) {
   archive("listener", state.listeners);
   archive("control", state.control);
   archive("read-only control", state.read_only_control);
+  archive("nftables", state.nftables);
   archive("client", state.client);
   archive("json", state.answers_in_json);
   archive("new program", state.new_program);
@@ -59,6 +60,7 @@ std::vector<int> State::descriptors() const {
   std::vector<int> all = listeners;
   all.insert(all.end(), {control, client, new_program});
   if (read_only_control) all.push_back(*read_only_control);
+  if (nftables) all.push_back(*nftables);
   for (const Socket& socket : sockets) all.push_back(socket.descriptor);
   if (!bfd) return all;
   for (const bfd::Sockets::Saved& socket : bfd->sockets) all.push_back(socket.descriptor);

@@ -76,6 +76,7 @@ struct State {
   std::vector<int> listeners;
   int control = -1;
   std::optional<int> read_only_control;
+  std::optional<int> nftables;  // the socket that owns our table
   int client = -1;  // that has asked for the upgrade
   bool answers_in_json = false;
   int new_program = -1;

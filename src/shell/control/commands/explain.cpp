@@ -7,6 +7,7 @@
 #include "shell/control/commands/arguments.hpp"
 #include "shell/control/commands/deciding_rule.hpp"
 #include "shell/control/commands/history.hpp"
+#include "shell/control/commands/filters.hpp"
 #include "shell/control/commands/host_route.hpp"
 #include "shell/control/commands/origination.hpp"
 #include "shell/control/commands/owed_route.hpp"
@@ -344,7 +345,7 @@ std::string explanation(const Router& router, const Subject& asked, bool json) {
 
 Answer explain(const Router& router, Request& request) {
   return inspect_table(router, [&router, subject = Subject{request}, json = request.json] {
-    return explanation(router, subject, json);
+    return explanation(router, subject, json) + explain_filters(router, subject.prefix, json);
   });
 }
 

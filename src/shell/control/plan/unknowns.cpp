@@ -26,6 +26,14 @@ bool has_unnumbered(const Config& config) {
   return std::ranges::any_of(config.neighbors, &NeighborConfig::is_unnumbered);
 }
 
+std::map<std::string, std::uint32_t> filter_limits(const Config& config) {
+  std::map<std::string, std::uint32_t> limits;
+  for (const NeighborConfig& neighbor : config.neighbors) {
+    if (neighbor.session.flowspec) limits[neighbor.name] = neighbor.max_filters;
+  }
+  return limits;
+}
+
 }  // namespace
 
 std::vector<std::string> unknowns_outside(const Config& running, const Config& candidate) {
@@ -47,6 +55,11 @@ std::vector<std::string> unknowns_outside(const Config& running, const Config& c
       running.fib->discard_unused != candidate.fib->discard_unused) {
     unknowns.emplace_back(
         "which packets for our own prefixes are discarded, as discard_unused changes");
+  }
+  if (running.installs_filters != candidate.installs_filters) {
+    unknowns.emplace_back("which packets FlowSpec drops, as flowspec.install changes");
+  } else if (filter_limits(running) != filter_limits(candidate)) {
+    unknowns.emplace_back("which FlowSpec rules are used, as flowspec or max_filters changes");
   }
   if (has_unnumbered(candidate) && !has_unnumbered(running))
     unknowns.emplace_back("whether the daemon has CAP_NET_RAW, for unnumbered links");

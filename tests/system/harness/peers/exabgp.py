@@ -14,6 +14,8 @@ SETTINGS = {"exabgp.daemon.user": "root", "exabgp.daemon.drop": "false", "exabgp
 
 
 class ExaBgp(Peer):
+    families = "ipv4 unicast; ipv6 unicast;"
+
     def _launch(self) -> None:
         self.host.write("commands", "")
         self.host.write("received", "")
@@ -29,7 +31,7 @@ class ExaBgp(Peer):
                 local-address {self.address};
                 local-as {self.asn};
                 peer-as {self.neighbor.asn};
-                family {{ ipv4 unicast; ipv6 unicast; }}
+                family {{ {self.families} }}
                 api {{ processes [ relay ]; receive {{ parsed; update; }} }}
                 {self.options}
             }}""")

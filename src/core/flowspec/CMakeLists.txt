@@ -1,0 +1,1 @@
+kestrel_library(flowspec kestrel_selection kestrel_import kestrel_output)

@@ -1,0 +1,1 @@
+kestrel_library(nftables kestrel_router kestrel_netlink)

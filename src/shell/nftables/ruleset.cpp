@@ -1,0 +1,223 @@
+#include "shell/nftables/ruleset.hpp"
+
+#include <fmt/format.h>
+#include <netinet/in.h>
+
+// The kernel's headers yield to the C library's only if they come later.
+#include <linux/netfilter.h>
+#include <linux/netfilter/nf_tables.h>
+
+#include "shell/io/system_error.hpp"
+
+namespace kestrel::nftables {
+namespace {
+
+// Our own BGP and BFD packets never pass this hook, so no rule can cut a session.
+constexpr const char* base_chain = "forward";
+
+struct Limit {
+  std::string name;
+  std::uint64_t rate = 0;
+  bool is_of_bytes = false;
+};
+
+std::vector<Limit> limits_of(const Filter& filter) {
+  std::vector<Limit> limits;
+  const auto add = [&](std::optional<std::uint64_t> rate, bool is_of_bytes) {
+    if (!rate || filter.action.discards()) return;
+    limits.emplace_back(fmt::format("rule{}_{}{}", filter.id, *rate, is_of_bytes ? 'B' : 'p'),
+                        *rate, is_of_bytes);
+  };
+  add(filter.action.bytes, true);
+  add(filter.action.packets, false);
+  return limits;
+}
+
+}  // namespace
+
+std::string counter_name(std::uint64_t id) { return fmt::format("rule{}", id); }
+
+std::string Ruleset::Layer::name() const {
+  const std::array<std::string, 3> to{std::to_string(destination_bits), "pattern", "any"};
+  return fmt::format("{}_to_{}_from_{}", to_string(family), to.at(std::to_underlying(destination)),
+                     source_bits ? std::to_string(*source_bits) : "any");
+}
+
+Ruleset::Ruleset() : socket_{open_socket()}, is_in_step_{true} {
+  Transaction transaction{descriptor()};
+  transaction.add_table();
+  transaction.add_forward_chain(base_chain);
+  const auto refusals = transaction.commit();
+  if (refusals.empty()) return;
+  throw std::runtime_error{
+      fmt::format("flowspec.install: cannot make the nftables table `inet kestrel`: {}; that needs "
+                  "CAP_NET_ADMIN, and no other table of that name",
+                  error_text(refusals.front().error))};
+}
+
+auto Ruleset::place_of(const flow::Match& match) -> Place {
+  using enum Layer::Destination;
+  const auto& to = match.destination();
+  const auto& from = match.source();
+  Layer layer{match.family(), !to ? none : to->offset == 0 ? prefix : with_offset};
+  const Prefix wide = layer.destination == prefix ? to->prefix : Prefix::default_route(layer.family);
+  layer.destination_bits = wide.length();
+  std::vector key(wide.address().bytes().begin(), wide.address().bytes().end());
+  if (from && from->offset == 0 && layer.destination != with_offset) {
+    layer.source_bits = from->prefix.length();
+    std::ranges::copy(from->prefix.address().bytes(), std::back_inserter(key));
+  }
+  return {layer, std::move(key)};
+}
+
+void Ruleset::apply(Changes changes, Refusals& refused) {
+  std::set<Place> places;
+  for (auto& [match, filter] : changes) {
+    auto& filters = chains_[*places.insert(place_of(match)).first].filters;
+    filters.erase(match);
+    if (!filter) continue;
+    if (auto cases = flow::cases_of(match, filter->action)) {
+      filter->cases = std::move(*cases);
+      filters.emplace(match, std::move(*filter));
+    } else {
+      refused[match] = std::move(cases.error());
+    }
+  }
+  for (auto refusals = write(std::move(places)); !refusals.empty(); refusals = write({})) {
+    // Later refusals may only follow from one that is no rule's fault.
+    std::map<std::uint64_t, int> errors;
+    for (const auto [tag, error] : refusals) {
+      if (tag == 0) break;
+      errors.emplace(tag, error);
+    }
+    if (errors.empty()) throw std::system_error{refusals.front().error, std::generic_category()};
+    for (auto& [place, chain] : chains_) {
+      std::erase_if(chain.filters, [&](const auto& one) {
+        const auto found = errors.find(one.second.id);
+        if (found != errors.end()) 
+          refused[one.first] = "the kernel refuses it: " + error_text(found->second);
+        return found != errors.end();
+      });
+    }
+  }
+}
+
+// Returns every chain's place.
+auto Ruleset::start_afresh(Transaction& transaction) -> std::set<Place> {
+  transaction.delete_table();
+  transaction.add_table();
+  transaction.add_forward_chain(base_chain);
+  layers_.clear();
+  std::set<Place> places;
+  for (auto& [place, chain] : chains_) {
+    chain.name.clear();
+    chain.objects.clear();
+    places.insert(places.end(), place);
+  }
+  return places;
+}
+
+std::vector<Transaction::Refusal> Ruleset::write(std::set<Place> places) {
+  const bool was_in_step = std::exchange(is_in_step_, false);
+  Transaction transaction{descriptor()};
+  const Counts counts = was_in_step ? Counts{} : read_counters();
+  if (!was_in_step) places = start_afresh(transaction);
+  for (const Place& place : places) {
+    if (transaction.is_half_full()) {
+      if (auto refusals = commit(transaction); !refusals.empty()) return refusals;
+    }
+    write_chain(chains_.find(place), counts, transaction);
+  }
+  auto refusals = commit(transaction);
+  is_in_step_ = refusals.empty();
+  return refusals;
+}
+
+void Ruleset::write_chain(Chains::iterator chain, const Counts& counts, Transaction& transaction) {
+  const Place& place = chain->first;
+  const auto& [layer, key] = place;
+  auto& [filters, name, objects] = chain->second;
+  if (!name.empty()) {
+    transaction.flush_chain(name);
+  } else if (!filters.empty()) {
+    if (!layers_.contains(layer)) {
+      transaction.add_map(layer.name(), layer.family, layer.source_bits.has_value());
+      has_new_layers_ = true;
+    }
+    ++layers_[layer];
+    name = fmt::format("chain{}", ++last_chain_);
+    transaction.add_chain(name);
+    transaction.add_jump(layer.name(), key, name);
+  }
+  std::set<Object> unused = std::exchange(objects, {});
+  const auto is_new = [&](const Object& object) {
+    chain->second.objects.insert(object);
+    return unused.erase(object) == 0;
+  };
+  for (const auto& [match, filter] : filters) {
+    transaction.set_tag(filter.id);
+    if (const std::string counter = counter_name(filter.id); is_new({NFT_OBJECT_COUNTER, counter}))
+      transaction.add_counter(counter, counts.contains(counter) ? counts.at(counter) : Count{});
+    for (const Limit& limit : limits_of(filter)) {
+      if (is_new({NFT_OBJECT_LIMIT, limit.name}))
+        transaction.add_limit(limit.name, limit.rate, limit.is_of_bytes);
+    }
+    write_filter(match, filter, place, name, transaction);
+  }
+  transaction.set_tag(0);
+  for (const auto& [type, object] : unused) transaction.delete_object(type, object);
+  if (!filters.empty()) return;
+  if (!name.empty()) {
+    transaction.delete_jump(layer.name(), key);
+    transaction.delete_chain(name);
+    --layers_.at(layer);
+  }
+  chains_.erase(chain);
+}
+
+void Ruleset::write_filter(const flow::Match& match, const Filter& filter, const Place& place,
+                           const std::string& chain, Transaction& transaction) {
+  const Layer& layer = place.first;
+  const std::string counter = counter_name(filter.id);
+  for (const flow::Case& tests : filter.cases) {
+    const auto matching = [&] {
+      Statement statement;
+      if (layer.destination == Layer::Destination::with_offset)
+        statement.test_address(flow::Type::destination, *match.destination());
+      if (match.source() && !layer.source_bits)
+        statement.test_address(flow::Type::source, *match.source());
+      for (const flow::Test& test : tests) statement.test(test);
+      return statement;
+    };
+    const auto drop = [&](Statement& statement) {
+      transaction.append(chain, statement.use(NFT_OBJECT_COUNTER, counter).decide(NF_DROP));
+    };
+    for (const Limit& limit : limits_of(filter)) drop(matching().use(NFT_OBJECT_LIMIT, limit.name));
+    if (filter.action.discards()) {
+      Statement all = matching();
+      drop(all);
+    } else if (!filter.action.goes_on) {
+      transaction.append(chain, matching().decide(NF_ACCEPT));
+    }
+  }
+}
+
+std::vector<Transaction::Refusal> Ruleset::commit(Transaction& transaction) {
+  const auto is_empty = [](const auto& layer) { return layer.second == 0; };
+  if (std::exchange(has_new_layers_, false) || std::ranges::any_of(layers_, is_empty)) {
+    transaction.flush_chain(base_chain);
+    for (const auto& [layer, chains] : layers_) {
+      if (chains == 0) {
+        transaction.delete_map(layer.name());
+        continue;
+      }
+      transaction.append(base_chain, Statement{}.test_family(layer.family).dispatch(
+                                         layer.name(), layer.family, layer.destination_bits,
+                                         layer.source_bits));
+    }
+    std::erase_if(layers_, is_empty);
+  }
+  return transaction.commit();
+}
+
+}  // namespace kestrel::nftables

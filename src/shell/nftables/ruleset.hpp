@@ -1,0 +1,77 @@
+#pragma once
+
+#include <set>
+
+#include "shell/nftables/transaction.hpp"
+
+namespace kestrel::nftables {
+
+struct Filter {
+  std::uint64_t id = 0;
+  flow::Action action;
+  std::vector<flow::Case> cases{};  // the ruleset fills these in
+};
+
+std::string counter_name(std::uint64_t id);
+
+// The kernel's table. Rules with the same two prefixes share a chain, which a packet finds by one
+// hash for each pair of lengths in use, the longest first. That is the order of RFC 8955 §5.1, and
+// a change rewrites only its own chain.
+class Ruleset {
+ public:
+  using Changes = std::map<flow::Match, std::optional<Filter>>;
+  using Refusals = std::map<flow::Match, std::string>;
+
+  // Makes the table, or throws std::runtime_error.
+  Ruleset();
+  // The socket owns one already, which the first change replaces, all but its counts.
+  explicit Ruleset(FileDescriptor socket) : socket_{std::move(socket)} {}
+
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
+  // Leaves out the rules that cannot be enforced, and adds them to `refused`. After an exception
+  // the changes are kept, and the next call tries again.
+  void apply(Changes changes, Refusals& refused);
+
+ private:
+  // The rules that one hash finds. The first in this order applies first.
+  struct Layer {
+    enum class Destination : std::uint8_t { prefix, with_offset, none };
+
+    Family family{};
+    Destination destination{};
+    unsigned destination_bits = 0;
+    std::optional<unsigned> source_bits;
+
+    [[nodiscard]] std::string name() const;
+    bool operator<(const Layer& other) const {
+      return std::tie(family, destination, other.destination_bits, other.source_bits) <
+             std::tie(other.family, other.destination, destination_bits, source_bits);
+    }
+  };
+  using Place = std::pair<Layer, std::vector<std::uint8_t>>;  // with the key of the hash
+  using Object = std::pair<std::uint32_t, std::string>;       // a counter's or limit's type and name
+  struct Chain {
+    std::map<flow::Match, Filter> filters;
+    // What the kernel has.
+    std::string name;
+    std::set<Object> objects;
+  };
+  using Chains = std::map<Place, Chain>;
+
+  static Place place_of(const flow::Match& match);
+  std::set<Place> start_afresh(Transaction& transaction);
+  std::vector<Transaction::Refusal> write(std::set<Place> places);
+  void write_chain(Chains::iterator chain, const Counts& counts, Transaction& transaction);
+  static void write_filter(const flow::Match& match, const Filter& filter, const Place& place,
+                    const std::string& chain, Transaction& transaction);
+  std::vector<Transaction::Refusal> commit(Transaction& transaction);
+
+  FileDescriptor socket_;
+  Chains chains_;
+  std::map<Layer, std::size_t> layers_;  // with how many chains each has
+  bool has_new_layers_ = false;
+  bool is_in_step_ = false;  // the kernel has what the members say
+  std::uint64_t last_chain_ = 0;
+};
+
+}  // namespace kestrel::nftables
