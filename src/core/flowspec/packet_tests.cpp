@@ -183,4 +183,21 @@ std::expected<Cases, std::string> cases_of(const Match& match, const Action& act
   return cases;
 }
 
+Case envelope_of(std::span<const Case* const> cases) {
+  if (cases.empty()) return {};
+  Case envelope;
+  for (const Test& first : *cases.front()) {
+    Values::Span hull = first.values.spans().front();
+    const auto widen = [&](const Case* tests) {
+      const auto same = std::ranges::find(*tests, first.field, &Test::field);
+      if (same == tests->end()) return false;
+      hull = {std::min(hull.first, same->values.spans().front().first),
+              std::max(hull.last, same->values.spans().back().last)};
+      return true;
+    };
+    if (std::ranges::all_of(cases, widen)) envelope.push_back({first.field, {hull}});
+  }
+  return envelope;
+}
+
 }  // namespace kestrel::flow

@@ -9,6 +9,7 @@ constexpr unsigned pages_in_a_slice = 64;
 constexpr unsigned claims_in_a_slice = 256;
 // With no more bits left than this, looking up every prefix inside is quicker than a walk.
 constexpr unsigned narrow = 8;
+constexpr std::size_t few_lookups = 4096;
 
 bool is_host(const Prefix& prefix) { return prefix.length() == address_bits(prefix.family()); }
 
@@ -116,7 +117,10 @@ void Validator::read_for_watches_around(PrefixId id) {
 void Validator::start_reading(const Claim& claim, Watch& watch) {
   const Prefix& destination = claim.destination;
   ++lengths_[destination.family()][destination.length()];
-  if (destination.length() + narrow < address_bits(destination.family())) {
+  const unsigned spare_bits = address_bits(destination.family()) - destination.length();
+  if (spare_bits <= narrow) lookups_ += (2UZ << spare_bits) - 2;
+  const bool has_cost_a_walk = lookups_ > std::max(selection_.prefixes().size(), few_lookups);
+  if (spare_bits > narrow || (spare_bits > 0 && has_cost_a_walk)) {
     watch.inside = Watch::Inside::being_read;
     next_walk_.insert(claim);
     return;
@@ -180,6 +184,7 @@ void Validator::advance(std::set<Match>& revised) {
     if (std::exchange(watch.finding, finding) != finding)
       revised.insert(watch.matches.begin(), watch.matches.end());
   }
+  if (!is_busy()) lookups_ = 0;
 }
 
 }  // namespace kestrel::flow

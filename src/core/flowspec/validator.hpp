@@ -76,6 +76,7 @@ class Validator final : public TableObserver {
   std::set<Claim> walking_;
   std::set<Claim> next_walk_;
   PageId next_page_ = 0;
+  std::size_t lookups_ = 0;  // inside narrow destinations, since it was last idle
   PageId last_changed_ = 0;
   Claim last_judged_;
 };

@@ -14,6 +14,7 @@ namespace {
 
 // Our own BGP and BFD packets never pass this hook, so no rule can cut a session.
 constexpr const char* base_chain = "forward";
+constexpr std::size_t longest_run = 16;  // of rules that a packet is to meet one by one
 
 struct Limit {
   std::string name;
@@ -111,6 +112,7 @@ auto Ruleset::start_afresh(Transaction& transaction) -> std::set<Place> {
   std::set<Place> places;
   for (auto& [place, chain] : chains_) {
     chain.name.clear();
+    chain.branches.clear();
     chain.objects.clear();
     places.insert(places.end(), place);
   }
@@ -134,11 +136,11 @@ std::vector<Transaction::Refusal> Ruleset::write(std::set<Place> places) {
 }
 
 void Ruleset::write_chain(Chains::iterator chain, const Counts& counts, Transaction& transaction) {
-  const Place& place = chain->first;
-  const auto& [layer, key] = place;
-  auto& [filters, name, objects] = chain->second;
+  const auto& [layer, key] = chain->first;
+  auto& [filters, name, branches, objects] = chain->second;
   if (!name.empty()) {
     transaction.flush_chain(name);
+    for (const std::string& branch : std::exchange(branches, {})) transaction.delete_chain(branch);
   } else if (!filters.empty()) {
     if (!layers_.contains(layer)) {
       transaction.add_map(layer.name(), layer.family, layer.source_bits.has_value());
@@ -154,7 +156,9 @@ void Ruleset::write_chain(Chains::iterator chain, const Counts& counts, Transact
     chain->second.objects.insert(object);
     return unused.erase(object) == 0;
   };
-  for (const auto& [match, filter] : filters) {
+  std::vector<Run::value_type> all;
+  for (const auto& one : filters) {
+    const Filter& filter = all.emplace_back(&one)->second;
     transaction.set_tag(filter.id);
     if (const std::string counter = counter_name(filter.id); is_new({NFT_OBJECT_COUNTER, counter}))
       transaction.add_counter(counter, counts.contains(counter) ? counts.at(counter) : Count{});
@@ -162,8 +166,8 @@ void Ruleset::write_chain(Chains::iterator chain, const Counts& counts, Transact
       if (is_new({NFT_OBJECT_LIMIT, limit.name}))
         transaction.add_limit(limit.name, limit.rate, limit.is_of_bytes);
     }
-    write_filter(match, filter, place, name, transaction);
   }
+  write_run(all, {}, name, chain, transaction);
   transaction.set_tag(0);
   for (const auto& [type, object] : unused) transaction.delete_object(type, object);
   if (!filters.empty()) return;
@@ -175,9 +179,41 @@ void Ruleset::write_chain(Chains::iterator chain, const Counts& counts, Transact
   chains_.erase(chain);
 }
 
-void Ruleset::write_filter(const flow::Match& match, const Filter& filter, const Place& place,
+// Rules that are next to each other in the order tend to ask for similar numbers. So a long run is
+// cut into branches, and a packet skips each branch in which nothing can match it.
+void Ruleset::write_run(Run run, const flow::Case& known, const std::string& name,
+                        Chains::iterator chain, Transaction& transaction) {
+  if (run.size() <= longest_run) {
+    for (const auto* one : run)
+      write_filter(one->first, one->second, chain->first.first, name, transaction);
+    return;
+  }
+  const std::size_t step = std::max(longest_run, (run.size() + longest_run - 1) / longest_run);
+  for (std::size_t at = 0; at < run.size(); at += step) {
+    const Run part = run.subspan(at, std::min(step, run.size() - at));
+    std::vector<const flow::Case*> cases;
+    for (const auto* one : part) {
+      for (const flow::Case& tests : one->second.cases) cases.push_back(&tests);
+    }
+    const flow::Case envelope = flow::envelope_of(cases);
+    std::string branch = name;
+    if (envelope != known && !envelope.empty()) {
+      branch = chain->second.branches.emplace_back(fmt::format("chain{}", ++last_chain_));
+      Statement guard;
+      for (const flow::Test& test : envelope) {
+        if (std::ranges::count(known, test) == 0) guard.test(test);
+      }
+      transaction.set_tag(0);
+      transaction.add_chain(branch);
+      transaction.append(name, guard.jump(branch));
+    }
+    write_run(part, envelope, branch, chain, transaction);
+  }
+}
+
+void Ruleset::write_filter(const flow::Match& match, const Filter& filter, const Layer& layer,
                            const std::string& chain, Transaction& transaction) {
-  const Layer& layer = place.first;
+  transaction.set_tag(filter.id);
   const std::string counter = counter_name(filter.id);
   for (const flow::Case& tests : filter.cases) {
     const auto matching = [&] {

@@ -54,16 +54,20 @@ class Ruleset {
     std::map<flow::Match, Filter> filters;
     // What the kernel has.
     std::string name;
+    std::vector<std::string> branches;  // each before those that it jumps to
     std::set<Object> objects;
   };
   using Chains = std::map<Place, Chain>;
+  using Run = std::span<const std::pair<const flow::Match, Filter>* const>;
 
   static Place place_of(const flow::Match& match);
   std::set<Place> start_afresh(Transaction& transaction);
   std::vector<Transaction::Refusal> write(std::set<Place> places);
   void write_chain(Chains::iterator chain, const Counts& counts, Transaction& transaction);
-  static void write_filter(const flow::Match& match, const Filter& filter, const Place& place,
-                    const std::string& chain, Transaction& transaction);
+  void write_run(Run run, const flow::Case& known, const std::string& name, Chains::iterator chain,
+                 Transaction& transaction);
+  static void write_filter(const flow::Match& match, const Filter& filter, const Layer& layer,
+                           const std::string& chain, Transaction& transaction);
   std::vector<Transaction::Refusal> commit(Transaction& transaction);
 
   FileDescriptor socket_;

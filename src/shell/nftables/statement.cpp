@@ -158,4 +158,11 @@ Statement& Statement::decide(std::uint32_t verdict) {
   return *this;
 }
 
+Statement& Statement::jump(const std::string& chain) {
+  nftnl_expr* step = add(get(), "immediate",
+                         {{NFTNL_EXPR_IMM_DREG, NFT_REG_VERDICT}, {NFTNL_EXPR_IMM_VERDICT, static_cast<std::uint32_t>(NFT_JUMP)}});
+  nftnl().expr_set_str(step, NFTNL_EXPR_IMM_CHAIN, chain.c_str());
+  return *this;
+}
+
 }  // namespace kestrel::nftables

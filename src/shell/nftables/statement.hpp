@@ -22,6 +22,7 @@ class Statement {
   // A counter counts the packet, and a limit passes only those that exceed it.
   Statement& use(std::uint32_t object_type, const std::string& name);
   Statement& decide(std::uint32_t verdict);
+  Statement& jump(const std::string& chain);
 
   [[nodiscard]] nftnl_rule* get() const { return rule_.get(); }
 

@@ -6,6 +6,7 @@ import json
 import random
 import socket
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import pytest
@@ -111,6 +112,16 @@ def random_rule(version: int, chance: random.Random) -> Rule:
     return rule
 
 
+def crowding_rule(version: int, chance: random.Random) -> Rule:
+    """They all share a chain, which is long enough to have branches."""
+    rule = Rule({}, {}, {}, chance.choice([flow.DISCARD, b""]))
+    for kind in (flow.DESTINATION_PORT, flow.SOURCE_PORT, flow.DSCP,
+                 flow.FRAGMENT if version == 4 else flow.FLOW_LABEL):
+        rule.lists[kind] = [(flow.EQUAL, chance.choice(NUMBERS[kind]))]
+        rule.encoded[kind] = flow.component(kind, *rule.lists[kind])
+    return rule
+
+
 def random_packet(version: int, number: int, chance: random.Random) -> Packet:
     def pick(kind: int) -> int:
         return chance.choice(NUMBERS[kind])
@@ -185,7 +196,10 @@ def arrivals(sender: Host, router: Host, receiver: Host, version: int,
 
 
 @pytest.mark.parametrize("version", [4, 6])
-def test_the_first_rule_that_matches_decides(network: Network, version: int) -> None:
+@pytest.mark.parametrize("make, count, turns", [(random_rule, 40, 12), (crowding_rule, 600, 3)])
+def test_the_first_rule_that_matches_decides(
+        network: Network, version: int, make: Callable[[int, random.Random], Rule], count: int,
+        turns: int) -> None:
     kestrel = Kestrel(network)
     kestrel.more_config = "[flowspec]\ninstall = true"
     detector = FlowSpeaker(network, 64500).attach(kestrel, None)
@@ -200,11 +214,11 @@ def test_the_first_rule_that_matches_decides(network: Network, version: int) -> 
     width = 32 if version == 4 else 128
     rules: dict[bytes, Rule] = {}
     drops: Counter[bytes] = Counter()
-    for turn in range(12):
+    for turn in range(turns):
         for nlri in chance.sample(sorted(rules), len(rules) * 2 // 3):
             detector.unfilter(nlri, version)
             del rules[nlri], drops[nlri]
-        for rule in (random_rule(version, chance) for _ in range(40)):
+        for rule in (make(version, chance) for _ in range(count)):
             if rule.nlri not in rules:
                 rules[rule.nlri] = rule
                 detector.filter(rule.nlri, version, rule.action)
