@@ -1,5 +1,5 @@
-// FlowSpec's rules. The input is read as an NLRI field of each family, as the words of `filter`, and
-// as extended communities.
+// FlowSpec's rules. The input is read as an NLRI field of each family, as the words of `filter`,
+// and as extended communities.
 
 #include <ranges>
 

@@ -17,8 +17,13 @@ using Parsed = std::expected<T, std::string>;
 constexpr auto type_names = std::to_array<std::string_view>(
     {"destination", "source", "protocol", "port", "destination-port", "source-port", "icmp-type",
      "icmp-code", "tcp-flags", "length", "dscp", "fragment", "flow-label"});
-constexpr auto protocol_names = std::to_array<Name>(
-    {{"icmp", 1}, {"tcp", 6}, {"udp", 17}, {"gre", 47}, {"esp", 50}, {"icmpv6", 58}, {"sctp", 132}});
+constexpr auto protocol_names = std::to_array<Name>({{"icmp", 1},
+                                                     {"tcp", 6},
+                                                     {"udp", 17},
+                                                     {"gre", 47},
+                                                     {"esp", 50},
+                                                     {"icmpv6", 58},
+                                                     {"sctp", 132}});
 constexpr auto tcp_flag_names = std::to_array<Name>({{"fin", 1},
                                                      {"syn", 2},
                                                      {"rst", 4},
@@ -27,11 +32,10 @@ constexpr auto tcp_flag_names = std::to_array<Name>({{"fin", 1},
                                                      {"urg", 32},
                                                      {"ece", 64},
                                                      {"cwr", 128}});
-constexpr auto fragment_names =
-    std::to_array<Name>({{"dont-fragment", fragment_bit::dont_fragment},
-                         {"is-fragment", fragment_bit::is_fragment},
-                         {"first-fragment", fragment_bit::first},
-                         {"last-fragment", fragment_bit::last}});
+constexpr auto fragment_names = std::to_array<Name>({{"dont-fragment", fragment_bit::dont_fragment},
+                                                     {"is-fragment", fragment_bit::is_fragment},
+                                                     {"first-fragment", fragment_bit::first},
+                                                     {"last-fragment", fragment_bit::last}});
 
 std::string_view name_of(Type type) { return type_names.at(std::to_underlying(type) - 1); }
 

@@ -14,7 +14,8 @@ namespace {
 constexpr std::size_t rules_in_a_round = 256;
 constexpr std::size_t most_waiting_rules = 1000;
 
-// Without its attributes. The table, the validator, the sessions and the kernel's writer have copies.
+// Without its attributes. The table, the validator, the sessions and the kernel's writer have
+// copies.
 std::size_t bytes_of_rule(const flow::Match& match) { return 2048 + 8 * match.size(); }
 
 std::uint64_t digest_of_rule(Bytes attributes) {

@@ -24,8 +24,9 @@ class Library {
 
  public:
 // NOLINTBEGIN(cppcoreguidelines-macro-usage,bugprone-macro-parentheses): it needs the name as text
-#define KESTREL_NFTNL(name) \
-  decltype(&nftnl_##name) name = reinterpret_cast<decltype(name)>(found(dlsym(handle_, "nftnl_" #name)))
+#define KESTREL_NFTNL(name)      \
+  decltype(&nftnl_##name) name = \
+      reinterpret_cast<decltype(name)>(found(dlsym(handle_, "nftnl_" #name)))
   // NOLINTEND(cppcoreguidelines-macro-usage,bugprone-macro-parentheses)
   KESTREL_NFTNL(batch_begin);
   KESTREL_NFTNL(batch_end);

@@ -61,7 +61,8 @@ auto Ruleset::place_of(const flow::Match& match) -> Place {
   const auto& to = match.destination();
   const auto& from = match.source();
   Layer layer{match.family(), !to ? none : to->offset == 0 ? prefix : with_offset};
-  const Prefix wide = layer.destination == prefix ? to->prefix : Prefix::default_route(layer.family);
+  const Prefix wide =
+      layer.destination == prefix ? to->prefix : Prefix::default_route(layer.family);
   layer.destination_bits = wide.length();
   std::vector key(wide.address().bytes().begin(), wide.address().bytes().end());
   if (from && from->offset == 0 && layer.destination != with_offset) {
@@ -95,7 +96,7 @@ void Ruleset::apply(Changes changes, Refusals& refused) {
     for (auto& [place, chain] : chains_) {
       std::erase_if(chain.filters, [&](const auto& one) {
         const auto found = errors.find(one.second.id);
-        if (found != errors.end()) 
+        if (found != errors.end())
           refused[one.first] = "the kernel refuses it: " + error_text(found->second);
         return found != errors.end();
       });
@@ -247,9 +248,10 @@ std::vector<Transaction::Refusal> Ruleset::commit(Transaction& transaction) {
         transaction.delete_map(layer.name());
         continue;
       }
-      transaction.append(base_chain, Statement{}.test_family(layer.family).dispatch(
-                                         layer.name(), layer.family, layer.destination_bits,
-                                         layer.source_bits));
+      transaction.append(base_chain, Statement{}
+                                         .test_family(layer.family)
+                                         .dispatch(layer.name(), layer.family,
+                                                   layer.destination_bits, layer.source_bits));
     }
     std::erase_if(layers_, is_empty);
   }

@@ -49,7 +49,7 @@ class Ruleset {
     }
   };
   using Place = std::pair<Layer, std::vector<std::uint8_t>>;  // with the key of the hash
-  using Object = std::pair<std::uint32_t, std::string>;       // a counter's or limit's type and name
+  using Object = std::pair<std::uint32_t, std::string>;  // a counter's or limit's type and name
   struct Chain {
     std::map<flow::Match, Filter> filters;
     // What the kernel has.

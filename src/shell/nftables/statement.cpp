@@ -53,7 +53,8 @@ Statement::Statement() : rule_{allocated(nftnl().rule_alloc()), nftnl().rule_fre
 void Statement::load(const flow::Field& field) {
   using enum flow::Field::Place;
   if (field.place == protocol) {
-    add(get(), "meta", {{NFTNL_EXPR_META_KEY, NFT_META_L4PROTO}, {NFTNL_EXPR_META_DREG, NFT_REG_1}});
+    add(get(), "meta",
+        {{NFTNL_EXPR_META_KEY, NFT_META_L4PROTO}, {NFTNL_EXPR_META_DREG, NFT_REG_1}});
   } else if (field.place == network_header || field.place == transport_header) {
     const auto header =
         field.place == network_header ? NFT_PAYLOAD_NETWORK_HEADER : NFT_PAYLOAD_TRANSPORT_HEADER;
@@ -160,7 +161,8 @@ Statement& Statement::decide(std::uint32_t verdict) {
 
 Statement& Statement::jump(const std::string& chain) {
   nftnl_expr* step = add(get(), "immediate",
-                         {{NFTNL_EXPR_IMM_DREG, NFT_REG_VERDICT}, {NFTNL_EXPR_IMM_VERDICT, static_cast<std::uint32_t>(NFT_JUMP)}});
+                         {{NFTNL_EXPR_IMM_DREG, NFT_REG_VERDICT},
+                          {NFTNL_EXPR_IMM_VERDICT, static_cast<std::uint32_t>(NFT_JUMP)}});
   nftnl().expr_set_str(step, NFTNL_EXPR_IMM_CHAIN, chain.c_str());
   return *this;
 }

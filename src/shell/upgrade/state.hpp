@@ -77,7 +77,7 @@ struct State {
   int control = -1;
   std::optional<int> read_only_control;
   std::optional<int> nftables;  // the socket that owns our table
-  int client = -1;  // that has asked for the upgrade
+  int client = -1;              // that has asked for the upgrade
   bool answers_in_json = false;
   int new_program = -1;
   pid_t undertaker = 0;

@@ -215,11 +215,12 @@ def test_the_first_rule_that_matches_decides(
     rules: dict[bytes, Rule] = {}
     drops: Counter[bytes] = Counter()
     for turn in range(turns):
+        earlier = set(rules)  # one that returned at once might keep its count, or might not
         for nlri in chance.sample(sorted(rules), len(rules) * 2 // 3):
             detector.unfilter(nlri, version)
             del rules[nlri], drops[nlri]
         for rule in (make(version, chance) for _ in range(count)):
-            if rule.nlri not in rules:
+            if rule.nlri not in rules and rule.nlri not in earlier:
                 rules[rule.nlri] = rule
                 detector.filter(rule.nlri, version, rule.action)
         detector.announce(f"192.0.2.{turn}/32")  # so that we know when it has read the rules

@@ -97,8 +97,8 @@ TEST(FlowAction, TheLowestRateHolds) {
 
 TEST(FlowAction, OneThatCannotBeEnforcedKeepsTheWholeRuleOut) {
   const Match match = *parsed("source ::/0");
-  for (const std::uint64_t other : {0x8007'0000'0000'0002, 0x8008'0001'0000'0001,
-                                    0x8009'0000'0000'002e, 0x8006'0000'7fc0'0000})
+  for (const std::uint64_t other :
+       {0x8007'0000'0000'0002, 0x8008'0001'0000'0001, 0x8009'0000'0000'002e, 0x8006'0000'7fc0'0000})
     EXPECT_FALSE(cases_of(match, action_of({0x8006'0000'0000'0000, other}))) << other;
   EXPECT_FALSE(cases_of(match, action_of({0x8006'0000'7f80'0000})));  // infinity
 }

@@ -187,9 +187,10 @@ std::string explain_filters(const Router& router, const Prefix& prefix, bool jso
            (!to || to->offset != 0 || to->prefix.contains(prefix) || prefix.contains(to->prefix));
   });
   if (count == 0) return {};
-  return json ? json_line({{"kind", "filters"}, {"prefix", to_string(prefix)}, {"count", count}})
-              : fmt::format("\nFlowSpec rules that may match its traffic: {}; see `show filters`.\n",
-                            count);
+  return json
+             ? json_line({{"kind", "filters"}, {"prefix", to_string(prefix)}, {"count", count}})
+             : fmt::format("\nFlowSpec rules that may match its traffic: {}; see `show filters`.\n",
+                           count);
 }
 
 }  // namespace kestrel::control
