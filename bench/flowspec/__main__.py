@@ -107,8 +107,8 @@ def measure_table(size: int, has_rules: bool) -> None:
         assert len(flow.installed(kestrel)) == RULES * has_rules
         narrow, wide = (seconds_until_settled(kestrel, shop, offers(shop, 4, [flow.towards(one)]))
                         for one in ("10.1.1.0/24", "10.1.0.0/16"))
-        print(f"{size} routes beside {RULES * has_rules} rules: {table:.2f} s; then a rule for a /24 "
-              f"in {narrow:.3f} s, and for a /16 in {wide:.3f} s")
+        print(f"{size} routes beside {RULES * has_rules} rules: {table:.2f} s; then a rule for a "
+              f"/24 in {narrow:.3f} s, and for a /16 in {wide:.3f} s")
 
 
 def main() -> None:

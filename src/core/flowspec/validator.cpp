@@ -94,9 +94,9 @@ bool Validator::read(PrefixId id, const Claim& claim, Watch& watch) const {
   const bool had_none = watch.foreign.empty();
   if (first_as(id).value_or(claim.asn) != claim.asn) {
     watch.foreign[page_of(id)] |= bit(place_of(id));
-  } else if (const auto found = watch.foreign.find(page_of(id));
-             found != watch.foreign.end() && (found->second &= ~bit(place_of(id))) == 0) {
-    watch.foreign.erase(found);
+  } else if (const auto found = watch.foreign.find(page_of(id)); found != watch.foreign.end()) {
+    found->second &= ~bit(place_of(id));
+    if (found->second == 0) watch.foreign.erase(found);
   }
   return had_none != watch.foreign.empty();
 }

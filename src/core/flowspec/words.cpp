@@ -78,7 +78,8 @@ Parsed<std::vector<Term>> parse_numbers(Type type, std::string_view text) {
   for (const std::string_view piece : pieces(text, ',')) {
     const std::size_t dash = piece.find('-');
     const auto first = parse_value(type, piece.substr(0, dash));
-    const auto last = dash == piece.npos ? first : parse_value(type, piece.substr(dash + 1));
+    const auto last =
+        dash == std::string_view::npos ? first : parse_value(type, piece.substr(dash + 1));
     if (!first || !last) return std::unexpected(first ? last.error() : first.error());
     if (*first > *last)
       return std::unexpected(fmt::format("{} {}-{} runs backwards", name_of(type), *first, *last));
@@ -136,9 +137,7 @@ std::string flags_as_text(const Component& component) {
   return text;
 }
 
-}  // namespace
-
-std::expected<Match, std::string> parse_match(std::span<const std::string_view> words) {
+Parsed<std::map<Type, std::string_view>> values_by_type(std::span<const std::string_view> words) {
   std::map<Type, std::string_view> given;
   for (; !words.empty(); words = words.subspan(2)) {
     const auto* name = std::ranges::find(type_names, words[0]);
@@ -150,11 +149,19 @@ std::expected<Match, std::string> parse_match(std::span<const std::string_view> 
     if (!given.emplace(static_cast<Type>(name - type_names.begin() + 1), words[1]).second)
       return std::unexpected(fmt::format("{} is given twice", *name));
   }
+  return given;
+}
+
+}  // namespace
+
+std::expected<Match, std::string> parse_match(std::span<const std::string_view> words) {
+  const auto given = values_by_type(words);
+  if (!given) return std::unexpected(given.error());
   std::optional<Family> family;
   std::optional<Pattern> destination;
   std::optional<Pattern> source;
   std::vector<Component> components;
-  for (const auto& [type, text] : given) {
+  for (const auto& [type, text] : *given) {
     if (type <= Type::source) {
       const auto prefix = parse_address_or_prefix(text);
       if (!prefix) return std::unexpected(fmt::format("{}: {}", name_of(type), prefix.error()));
@@ -169,7 +176,7 @@ std::expected<Match, std::string> parse_match(std::span<const std::string_view> 
     components.emplace_back(type, std::move(*terms));
   }
   if (!family) return std::unexpected("a rule needs a destination or a source");
-  if (family == Family::ipv4 && given.contains(Type::flow_label))
+  if (family == Family::ipv4 && given->contains(Type::flow_label))
     return std::unexpected("only IPv6 has a flow-label");
   Match match{*family, destination, source, components};
   if (match.encode().size() > Match::longest)

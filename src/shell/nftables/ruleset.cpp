@@ -60,7 +60,8 @@ auto Ruleset::place_of(const flow::Match& match) -> Place {
   using enum Layer::Destination;
   const auto& to = match.destination();
   const auto& from = match.source();
-  Layer layer{match.family(), !to ? none : to->offset == 0 ? prefix : with_offset};
+  Layer layer{match.family(), none};
+  if (to) layer.destination = to->offset == 0 ? prefix : with_offset;
   const Prefix wide =
       layer.destination == prefix ? to->prefix : Prefix::default_route(layer.family);
   layer.destination_bits = wide.length();

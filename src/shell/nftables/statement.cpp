@@ -73,7 +73,7 @@ void Statement::load(const flow::Field& field) {
 
 void Statement::mask(Bytes bits, std::uint32_t target) {
   if (std::ranges::count(bits, 0xff) == std::ssize(bits)) return;
-  nftnl_expr* step = add(get(), "bitwise",
+  nftnl_expr* step = add(rule_.get(), "bitwise",
                          {{NFTNL_EXPR_BITWISE_SREG, target},
                           {NFTNL_EXPR_BITWISE_DREG, target},
                           {NFTNL_EXPR_BITWISE_LEN, bits.size()}});
@@ -83,8 +83,9 @@ void Statement::mask(Bytes bits, std::uint32_t target) {
 }
 
 void Statement::compare(std::uint32_t operation, Bytes value) {
-  set_bytes(add(get(), "cmp", {{NFTNL_EXPR_CMP_SREG, NFT_REG_1}, {NFTNL_EXPR_CMP_OP, operation}}),
-            NFTNL_EXPR_CMP_DATA, value);
+  set_bytes(
+      add(rule_.get(), "cmp", {{NFTNL_EXPR_CMP_SREG, NFT_REG_1}, {NFTNL_EXPR_CMP_OP, operation}}),
+      NFTNL_EXPR_CMP_DATA, value);
 }
 
 // The number must lie between the outer ends, and in none of the gaps. That needs no set.

@@ -127,6 +127,7 @@ void Transaction::write(std::uint16_t type, std::uint16_t flags, const auto& obj
   assert(message->nlmsg_len <= longest_message);
   messages_.commit(message->nlmsg_len);
   tags_.push_back(tag_);
+  if (tag_ != 0 && messages_.size() > room_ / 8 * 7) excess_.push_back({tag_, EMSGSIZE});
 }
 
 void Transaction::add_table() {
@@ -220,7 +221,7 @@ void Transaction::delete_object(std::uint32_t type, const std::string& name) {
 
 // The kernel has done its work when send() returns, and answers only what it refuses.
 auto Transaction::commit() -> std::vector<Refusal> {
-  std::vector<Refusal> refusals;
+  std::vector<Refusal> refusals = std::exchange(excess_, {});
   messages_.commit(nftnl().batch_end(room_in(messages_), 0)->nlmsg_len);
   struct {
     nlmsghdr header;
@@ -228,7 +229,8 @@ auto Transaction::commit() -> std::vector<Refusal> {
   } answer{};
   while (recv(socket_, &answer, sizeof(answer), 0) > 0) {  // an upgrade may have left some
   }
-  if (send(socket_, messages_.data(), messages_.size(), 0) < 0) refusals.push_back({0, errno});
+  if (refusals.empty() && send(socket_, messages_.data(), messages_.size(), 0) < 0)
+    refusals.push_back({0, errno});
   while (recv(socket_, &answer, sizeof(answer), 0) == sizeof(answer))
     refusals.push_back({tags_.at(answer.header.nlmsg_seq), -answer.body.error});
   start();

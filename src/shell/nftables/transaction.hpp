@@ -48,7 +48,7 @@ class Transaction {
 
   // The kernel takes it as one message. Only in a user namespace is the size of that limited.
   [[nodiscard]] bool is_half_full() const { return messages_.size() > room_ / 2; }
-  // It is empty afterwards.
+  // It is empty afterwards. If it is too large, the last of the tagged changes are refused.
   std::vector<Refusal> commit();
 
  private:
@@ -60,6 +60,7 @@ class Transaction {
   Buffer messages_;
   std::vector<std::uint64_t> tags_;  // by sequence number
   std::uint64_t tag_ = 0;
+  std::vector<Refusal> excess_;
 };
 
 }  // namespace kestrel::nftables

@@ -1,8 +1,7 @@
 """Which FlowSpec rules are valid, and who gets them."""
 
 import random
-from ipaddress import ip_network
-from typing import Any
+from ipaddress import IPv4Network
 
 from harness import flowspec as flow
 from harness import wire
@@ -166,12 +165,12 @@ def test_validity_under_random_changes_of_the_routes(network: Network) -> None:
     speakers = [FlowSpeaker(network, asn).attach(kestrel, "peer") for asn in (64501, 64502)]
     start_with(kestrel, *speakers)
     chance = random.Random(1)
-    pool = sorted({ip_network((11 << 24 | chance.getrandbits(16) & 0xe3c3, length), strict=False)
+    pool = sorted({IPv4Network((11 << 24 | chance.getrandbits(16) & 0xe3c3, length), strict=False)
                    for length in (16, 18, 20, 23, 24, 26, 32) for _ in range(5)})
-    routes: list[set[Any]] = [set(), set()]
-    rules: list[set[Any]] = [set(), set()]
+    routes: list[set[IPv4Network]] = [set(), set()]
+    rules: list[set[IPv4Network]] = [set(), set()]
 
-    def is_valid(sender: int, destination: Any) -> bool:
+    def is_valid(sender: int, destination: IPv4Network) -> bool:
         best = dict.fromkeys(routes[1], 1) | dict.fromkeys(routes[0], 0)
         covers = [route for route in best if destination.subnet_of(route)]
         return (bool(covers) and best[max(covers, key=lambda route: route.prefixlen)] == sender
@@ -183,7 +182,8 @@ def test_validity_under_random_changes_of_the_routes(network: Network) -> None:
             speaker, rule = speakers[sender], towards(str(prefix))
             if chance.random() < 0.5:
                 routes[sender] ^= {prefix}
-                (speaker.announce if prefix in routes[sender] else speaker.withdraw)(str(prefix))
+                text = str(prefix)
+                speaker.announce(text) if prefix in routes[sender] else speaker.withdraw(text)
             else:
                 rules[sender] ^= {prefix}
                 speaker.filter(rule) if prefix in rules[sender] else speaker.unfilter(rule)

@@ -143,3 +143,21 @@ def test_ten_thousand_rules(network: Network, version: int) -> None:
     wait_equal(lambda: states(kestrel), {})
     kestrel.wait_settled()
     assert "counter" not in kestrel.host.run("nft", "list", "ruleset")
+
+
+def test_a_chain_too_long_for_a_user_namespace_holds_up_no_other(network: Network) -> None:
+    count = int(Path("/proc/sys/net/core/wmem_max").read_text()) // 1000
+    if count > 20_000:
+        pytest.skip("net.core.wmem_max is too high to be reached soon")
+    kestrel = Kestrel(network)
+    kestrel.more_config = INSTALL
+    detector = FlowSpeaker(network, 64500).attach(kestrel, None, max_filters=count + 1)
+    start_with(kestrel, detector)
+    detector.send(b"".join(
+        detector.offer(flow.framed(flow.towards("2a00::7/128")
+                                   + flow.component(flow.PORT, (flow.EQUAL, port))), 6)
+        for port in range(count)))
+    detector.filter(flow.towards("2a00::8/128"), 6)
+    wait_for(lambda: "destination 2a00::8/128" in installed(kestrel), "the last rule")
+    assert set(states(kestrel).values()) == {"installed", "the kernel refuses it: Message too long"}
+    assert kestrel.summary()["settled"]

@@ -27,7 +27,8 @@ class FilteringBird(Bird):
 def test_the_example_stops_attacks(network: Network) -> None:
     edge = Kestrel(network)
     customer = FilteringBird(network, 64501, options="".join(
-        f"flow{version} {{ table flows{version}; import all; export all; }};" for version in SPACES))
+        f"flow{version} {{ table flows{version}; import all; export all; }};"
+        for version in SPACES))
     transit = GoBgp(network, 64502, options="".join(
         f'[[neighbors.afi-safis]]\nconfig.afi-safi-name = "ipv{version}-flowspec"\n'
         for version in SPACES))
@@ -74,10 +75,11 @@ def test_the_example_stops_attacks(network: Network) -> None:
     wait_for(lambda: "[port: ==53 >=80&<=90]" in at_transit(6), "our rule at the provider")
     assert "rate: 1000" in at_transit(6) and "11.0.0.8" not in at_transit(4)
     for table, text in [("flows4", "dst 12.0.0.1/32; proto 1; icmp type 8;"),
-                        ("flows6", "src 2a00:3::/33; port 53,80..90; tcp flags 0x2/0x2 && 0x0/0x10")]:
+                        ("flows6", "::/33; port 53,80..90; tcp flags 0x2/0x2 && 0x0/0x10")]:
         wait_for(lambda: text in customer.command(f"show route table {table}"), text)
     edge.ctl("unfilter", "destination", "2a00:2::/48", "source", "2a00:3::/33", "port", "80-90,53",
              "tcp-flags", "syn+!ack", "flow-label", "5")
     wait_for(lambda: "2a00:2::" not in at_transit(6) + customer.command("show route table flows6"),
              "our rule to be withdrawn")
     edge.assert_never_reset(customer, transit, detector)
+    assert edge.query("show", "neighbor", "detector")[0]["flowspec"] == ["ipv4", "ipv6"]

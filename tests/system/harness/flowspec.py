@@ -68,7 +68,8 @@ class FlowSession(Session):
         super().__init__(connection, speaker)
 
     def _record(self, kind: int, body: bytes) -> None:
-        attributes = wire.parse_attributes(wire.split_update(body)[1]) if kind == wire.UPDATE else {}
+        block = wire.split_update(body)[1] if kind == wire.UPDATE else b""
+        attributes = wire.parse_attributes(block)
         listing = attributes.get(wire.MP_REACH) or attributes.get(wire.MP_UNREACH)
         if not listing or listing.value[2] != SAFI:
             super()._record(kind, body)

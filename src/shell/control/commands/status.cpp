@@ -100,6 +100,8 @@ Record connection_record(const Connection& connection) {
           {"route_groups", agreement.catalogs},
           {"add_path_receive", names_of(agreement.dialect.path_ids)},
           {"add_path_send", names_of(agreement.sent_with_path_ids())},
+          {"flowspec",
+           names_of({agreement.has_flowspec(Family::ipv4), agreement.has_flowspec(Family::ipv6)})},
           {"round_trip_ms", in_milliseconds(connection.round_trip())}};
 }
 
