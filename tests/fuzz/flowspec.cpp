@@ -22,7 +22,7 @@ void check(const flow::Match& match) {
   const auto update = decoder.decode(message.bytes().subspan(header_size), {});
   require(update.has_value(), "what we send is an UPDATE");
   const auto listing = flow::read_listing((*update)->other_unreach, false, {true, true});
-  require(listing && listing->matches == std::vector{match}, "what we send reads back");
+  require(listing.matches == std::vector{match}, "what we send reads back");
   const auto cases = flow::cases_of(match, {});
   if (!cases) return;
   for (const flow::Test& test : *cases | std::views::join) {
@@ -37,8 +37,7 @@ void try_listing(Family family, Bytes nlri) {
   value.u8(flowspec_safi);
   value.append(nlri);
   auto listing = flow::read_listing(value.bytes(), false, {true, true});
-  if (!listing) return;
-  std::vector<flow::Match>& matches = listing->matches;
+  std::vector<flow::Match>& matches = listing.matches;
   matches.resize(std::min(matches.size(), 32UZ));
   std::ranges::for_each(matches, check);
   std::ranges::sort(matches, std::less{});

@@ -34,26 +34,18 @@ std::size_t encode_update(AttributeType type, Family family, const Match* match,
 
 }  // namespace
 
-std::expected<Listing, Notification> read_listing(Bytes value, bool is_reach,
-                                                  PerFamily<bool> families) {
-  Listing listing;
+Listing read_listing(Bytes value, bool is_reach, PerFamily<bool> families) {
   Reader reader{value};
   const std::optional<Family> family = family_of(reader.u16(), unicast_safi);
-  if (reader.u8() != flowspec_safi || !family || !families[*family]) return listing;
+  if (reader.u8() != flowspec_safi || !family || !families[*family]) return {};
   if (is_reach) reader.take(reader.u8() + 1U);
+  Listing listing{*family};
   while (!reader.empty()) {
     std::size_t length = reader.u8();
     if (length >= long_form) length = (length - long_form) << 8 | reader.u8();
     auto match = Match::decode(*family, reader.take(length));
-    if (!reader.ok()) {  // RFC 7606 §5.3
-      return std::unexpected(
-          Notification{ErrorCode::optional_attribute_error, "a FlowSpec rule is cut short"});
-    }
-    if (match) {
-      listing.matches.push_back(std::move(*match));
-    } else {
-      listing.fault = match.error();
-    }
+    if (!match) return {*family, {}, reader.ok() ? match.error() : "it is cut short"};
+    listing.matches.push_back(std::move(*match));
   }
   return listing;
 }

@@ -1,21 +1,19 @@
 #pragma once
 
 #include "core/flowspec/match.hpp"
-#include "core/wire/notification.hpp"
 
 // Rules in UPDATEs (RFC 8955 §4).
 
 namespace kestrel::flow {
 
 struct Listing {
+  Family family{};
   std::vector<Match> matches;
-  const char* fault = nullptr;  // of one that was left out
+  const char* fault = nullptr;  // of a malformed rule. There are then no matches
 };
 
 // Reads the value of MP_REACH_NLRI or MP_UNREACH_NLRI. It is empty for other families than these.
-// A malformed rule is left out, but one whose end cannot be found resets the session.
-std::expected<Listing, Notification> read_listing(Bytes value, bool is_reach,
-                                                  PerFamily<bool> families);
+Listing read_listing(Bytes value, bool is_reach, PerFamily<bool> families);
 
 // False, with nothing written, if the message would be longer than the limit.
 bool encode_announcement(const Match& match, Bytes attributes, std::size_t limit, Buffer& out);

@@ -48,6 +48,7 @@ void save_flow_rules(Router& router, Saver& state) {
     state.group("flow session", [&](Saver& record) {
       record("neighbor", NeighborNumber{slot});
       record("owes end of rib", exchange.owes_end_of_rib);
+      record("heeded", exchange.heeded);
       for (const auto& [match, digest] : exchange.held) {
         record.group("held", [&](Saver& held) {
           SavedMatch{match.family(), match.encode()}.carry(held);
@@ -80,6 +81,7 @@ void load_flow_rules(Loading& loading) {
   loading.state.group("flow session", [&](Loader& record) {
     FlowRouter::Exchange& exchange = loading.router.use_flows().exchanges().at(source_in(record));
     record("owes end of rib", exchange.owes_end_of_rib);
+    record("heeded", exchange.heeded);
     record.group("held", [&](Loader& held) { held("digest", exchange.held[match_in(held)]); });
   });
   if (FlowRouter* flows = loading.router.flows()) flows->finish_validating();

@@ -51,7 +51,7 @@ void FlowRouter::neighbor_up(const Neighbor& neighbor) {
                                  agreement.has_flowspec(Family::ipv6)};
   if (families == PerFamily<bool>{}) return;
   Exchange& exchange = exchanges_[neighbor.slot()];
-  exchange.families = families;
+  exchange.families = exchange.heeded = families;
   owe_all(neighbor.slot(), exchange);
 }
 
@@ -69,27 +69,24 @@ std::expected<void, Notification> FlowRouter::receive(const Neighbor& neighbor,
   const auto found = exchanges_.find(slot);
   if (found == exchanges_.end()) return {};
   Exchange& exchange = found->second;
-  const auto withdrawn = flow::read_listing(update.other_unreach, false, exchange.families);
-  const auto announced = flow::read_listing(update.other_reach, true, exchange.families);
-  if (!withdrawn || !announced)
-    return std::unexpected(withdrawn ? announced.error() : withdrawn.error());
-  if (const char* fault = announced->fault != nullptr ? announced->fault : withdrawn->fault)
-    complain(neighbor, fmt::format("a malformed FlowSpec rule is left out: {}", fault), now);
-
-  for (const flow::Match& match : withdrawn->matches) forget(match, slot, exchange);
+  for (const flow::Match& match : read(neighbor, update.other_unreach, false))
+    forget(match, slot, exchange);
   const auto attributes = std::make_shared<const Attributes>(update.attributes);
   std::size_t bytes =
       attributes->opaque.size() +
       4 * (attributes->path.size() + attributes->communities.size() +
            attributes->cluster_list.size() + 3 * attributes->large_communities.size());
-  for (const flow::Match& match : announced->matches) {
+  for (const flow::Match& match : read(neighbor, update.other_reach, true)) {
     if (update.treat_as_withdraw) {
       forget(match, slot, exchange);
       continue;
     }
     if (table_.find(match, slot) == nullptr) {
       const bool fits = exchange.counted.size() < neighbor.config().max_filters;
-      if (!fits) complain(neighbor, "FlowSpec rules beyond max_filters are not used", now);
+      if (!fits && exchange.complaints.allow(now)) {
+        parts_.host.log(fmt::format("neighbor {}: FlowSpec rules beyond max_filters are not used",
+                                    neighbor.config().name));
+      }
       if (!fits && exchange.waiting.size() >= most_waiting_rules) continue;
       if (!parts_.rib.budget().take(slot, bytes_of_rule(match) + std::exchange(bytes, 0)))
         return table_is_full();
@@ -98,6 +95,24 @@ std::expected<void, Notification> FlowRouter::receive(const Neighbor& neighbor,
     store(match, {slot, attributes, update.path_fault, exchange.waiting.contains(match)});
   }
   apply_limit(slot, exchange);
+  return {};
+}
+
+// A malformed rule costs the session that family, but not its routes (RFC 8955 §10, RFC 4760 §7).
+std::vector<flow::Match> FlowRouter::read(const Neighbor& neighbor, Bytes listing, bool is_reach) {
+  Exchange& exchange = exchanges_.at(neighbor.slot());
+  auto [family, matches, fault] = flow::read_listing(listing, is_reach, exchange.heeded);
+  if (fault == nullptr) return std::move(matches);
+  parts_.host.log(fmt::format(
+      "neighbor {}: a FlowSpec rule is malformed: {}; none of its {} rules is used until the "
+      "session is reset",
+      neighbor.config().name, fault, to_string(family)));
+  exchange.heeded[family] = false;
+  for (const std::set<flow::Match>& earlier : {exchange.counted, exchange.waiting}) {
+    for (const flow::Match& match : earlier) {
+      if (match.family() == family) forget(match, neighbor.slot(), exchange);
+    }
+  }
   return {};
 }
 
@@ -130,11 +145,6 @@ void FlowRouter::apply_limit(Slot slot, Exchange& exchange) {
   while (counted.size() > limit) move(counted.extract(std::prev(counted.end())), exchange.waiting);
   while (counted.size() < limit && !exchange.waiting.empty())
     move(exchange.waiting.extract(exchange.waiting.begin()), counted);
-}
-
-void FlowRouter::complain(const Neighbor& neighbor, std::string_view text, Instant now) {
-  if (exchanges_.at(neighbor.slot()).complaints.allow(now))
-    parts_.host.log(fmt::format("neighbor {}: {}", neighbor.config().name, text));
 }
 
 void FlowRouter::resend(Slot slot, Family family) {

@@ -12,6 +12,7 @@ class FlowRouter final : private NeighborObserver {
   // What one session has sent us, and what it holds from us.
   struct Exchange {
     PerFamily<bool> families;
+    PerFamily<bool> heeded;         // those in which it has sent no malformed rule
     std::set<flow::Match> counted;  // towards max_filters
     std::set<flow::Match> waiting;  // for room among those
     // With a digest of their attributes, or 0 if they are to be sent again in any case.
@@ -19,7 +20,7 @@ class FlowRouter final : private NeighborObserver {
     std::set<flow::Match> owed;
     flow::Match last_sent;
     bool owes_end_of_rib = true;
-    RateLimit complaints{10, Seconds{10}};
+    RateLimit complaints{1, Seconds{60}};
   };
 
   FlowRouter(RouterParts& parts, const Roster& roster);
@@ -57,8 +58,8 @@ class FlowRouter final : private NeighborObserver {
 
   void store(const flow::Match& match, flow::RuleOffer offer);
   void forget(const flow::Match& match, Slot slot, Exchange& exchange);
+  std::vector<flow::Match> read(const Neighbor& neighbor, Bytes listing, bool is_reach);
   void apply_limit(Slot slot, Exchange& exchange);
-  void complain(const Neighbor& neighbor, std::string_view text, Instant now);
   void expire_leases(Instant now);
   [[nodiscard]] const flow::RuleOffer* best_for(const flow::Match& match, Slot slot) const;
   void owe(const flow::Match& match, Slot slot, Exchange& exchange) const;

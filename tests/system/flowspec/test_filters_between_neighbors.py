@@ -115,16 +115,13 @@ def test_rules_beyond_the_limit_wait(network: Network) -> None:
     assert "max_filters" in failure(kestrel, "reload")
 
 
-def test_faulty_rules(network: Network) -> None:
+def test_rules_with_unusable_actions_or_too_many_spans(network: Network) -> None:
     kestrel = Kestrel(network)
     kestrel.more_config = INSTALL
     detector = FlowSpeaker(network, 64500).attach(kestrel, None)
     start_with(kestrel, detector)
     good = towards("11.0.0.7/32")
-    udp = flow.component(flow.PROTOCOL, (flow.EQUAL, 17))
-    malformed = [b"", udp + good, good + good, good + b"\x0e\x81\0", good + udp[:-1],
-                 good + b"\3\1\6", b"\1\x21" + bytes(5)]
-    detector.send(detector.offer(b"".join(map(flow.framed, [*malformed, good]))))
+    detector.filter(good)
     detector.filter(towards("11.0.0.8/32"), action=flow.DISCARD + b"\x80\x09" + bytes(6))
     detector.filter(towards("11.0.0.9/32") + flow.component(
         flow.SOURCE_PORT, *((flow.EQUAL, 2 * port) for port in range(200))))
@@ -132,12 +129,30 @@ def test_faulty_rules(network: Network) -> None:
                ["installed", "Kestrel cannot enforce: mark", "it needs more than 40 comparisons"])
     detector.filter(good, action=b"short")
     wait_equal(lambda: installed(kestrel), [])
-    assert "a malformed FlowSpec rule is left out" in kestrel.log()
     kestrel.assert_never_reset(detector)
 
-    detector.send(detector.offer(flow.framed(good)[:-1]))
-    assert detector.wait_notification() == (3, 9)
-    wait_equal(lambda: states(kestrel), {})
+
+def test_a_malformed_rule_costs_the_session_only_its_family(network: Network) -> None:
+    kestrel = Upgradable(network)
+    detector = FlowSpeaker(network, 64500).attach(kestrel, None)
+    start_with(kestrel, detector)
+    good = towards("11.0.0.7/32")
+    detector.filter(good)
+    detector.filter(towards("2a00::7/128"), 6)
+    detector.announce("11.0.0.0/24")
+    wait_equal(lambda: len(states(kestrel)), 2)
+    detector.filter(good + b"\x0e\x81\0")
+    wait_equal(lambda: list(states(kestrel)), ["destination 2a00::7/128"])
+    assert "a FlowSpec rule is malformed: a component is unknown" in kestrel.log()
+    kestrel.upgrade()
+    detector.filter(good)
+    detector.announce("12.0.0.0/24")
+    wait_equal(lambda: (len(kestrel.routes()), len(states(kestrel))), (2, 1))
+    kestrel.assert_never_reset(detector)
+    detector.disconnect()
+    detector.connect(kestrel)
+    detector.filter(good)
+    wait_equal(lambda: list(states(kestrel)), ["destination 11.0.0.7/32"])
 
 
 def test_a_slow_neighbor_gets_only_the_latest_state(network: Network) -> None:

@@ -81,6 +81,24 @@ TEST(FlowMatch, BadWordsNameTheirFault) {
   }
 }
 
+TEST(FlowMessages, AMalformedRuleIsNamed) {
+  for (const auto& [nlri, fault] :
+       std::vector<std::pair<Octets, const char*>>{{{0}, "no component"},
+                                                   {{3, 1, 0}, "it is cut short"},
+                                                   {{0xf0}, "it is cut short"},
+                                                   {{5, 3, 0x81, 6, 1, 0}, "out of order"},
+                                                   {{4, 1, 0, 1, 0}, "out of order"},
+                                                   {{3, 13, 0x81, 0}, "unknown"},
+                                                   {{3, 3, 0x01, 6}, "component is cut short"},
+                                                   {{7, 1, 33, 0, 0, 0, 0, 0}, "too long"}}) {
+    Octets value{0, 1, 133, 2, 1, 0};  // with a sound rule
+    std::ranges::copy(nlri, std::back_inserter(value));
+    const Listing listing = read_listing(value, false, {true, true});
+    EXPECT_THAT(listing.fault, HasSubstr(fault));
+    EXPECT_TRUE(listing.matches.empty());
+  }
+}
+
 TEST(FlowMessages, ARuleThatFitsNoMessageWritesNothing) {
   Buffer out;
   EXPECT_FALSE(encode_announcement(*parsed("source ::/0"), Octets(4090), 4096, out));
