@@ -39,6 +39,9 @@ A list of numbers becomes one range and its gaps, and not a set, since Linux fin
 Tests run in a user namespace, where a transaction cannot exceed twice `net.core.wmem_max`. A larger change is cut between chains there. A single chain that is too long
 has its last rules refused; otherwise one neighbor could have frozen the table, with its withdrawn rules in it.
 
+After an upgrade, the first version read the counters and made the table again with those values. Under load, 3 runs of 20 lost a packet that came in between.
+The rules are now written anew around the counters that are there.
+
 Marking packets was not built, since an earlier trial found rewriting refused on the test machine. Everything that is used works on its Linux 7.3.
 
 ## Validation

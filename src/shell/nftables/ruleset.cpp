@@ -7,6 +7,7 @@
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 
+#include "core/base/number.hpp"
 #include "shell/io/system_error.hpp"
 
 namespace kestrel::nftables {
@@ -105,11 +106,15 @@ void Ruleset::apply(Changes changes, Refusals& refused) {
   }
 }
 
-// Returns every chain's place.
-auto Ruleset::start_afresh(Transaction& transaction) -> std::set<Place> {
-  transaction.delete_table();
-  transaction.add_table();
-  transaction.add_forward_chain(base_chain);
+// Counters and limits stay, so that they miss no packet. Returns every chain's place.
+auto Ruleset::start_afresh(const Contents& earlier, Transaction& transaction) -> std::set<Place> {
+  transaction.flush_table();
+  for (const std::string& map : earlier.maps) transaction.delete_map(map);
+  for (const std::string& chain : earlier.chains) {  // they go last, so their names stay in use
+    const auto number =
+        parse_number<std::uint64_t>(std::string_view{chain}.substr(strlen("chain")));
+    last_chain_ = std::max(last_chain_, number.value_or(0));
+  }
   layers_.clear();
   std::set<Place> places;
   for (auto& [place, chain] : chains_) {
@@ -124,20 +129,29 @@ auto Ruleset::start_afresh(Transaction& transaction) -> std::set<Place> {
 std::vector<Transaction::Refusal> Ruleset::write(std::set<Place> places) {
   const bool was_in_step = std::exchange(is_in_step_, false);
   Transaction transaction{descriptor()};
-  const Counts counts = was_in_step ? Counts{} : read_counters();
-  if (!was_in_step) places = start_afresh(transaction);
+  Contents earlier = was_in_step ? Contents{} : read_contents();
+  if (!was_in_step) places = start_afresh(earlier, transaction);
+  std::vector<Transaction::Refusal> refusals;
+  const auto has_room = [&] {
+    if (refusals.empty() && transaction.is_half_full()) refusals = commit(transaction);
+    return refusals.empty();
+  };
   for (const Place& place : places) {
-    if (transaction.is_half_full()) {
-      if (auto refusals = commit(transaction); !refusals.empty()) return refusals;
-    }
-    write_chain(chains_.find(place), counts, transaction);
+    if (has_room()) write_chain(chains_.find(place), earlier.objects, transaction);
   }
-  auto refusals = commit(transaction);
+  for (const std::string& chain : earlier.chains) {
+    if (chain != base_chain && has_room()) transaction.delete_chain(chain);
+  }
+  for (const auto& [type, name] : earlier.objects) {
+    if (has_room()) transaction.delete_object(type, name);
+  }
+  if (refusals.empty()) refusals = commit(transaction);
   is_in_step_ = refusals.empty();
   return refusals;
 }
 
-void Ruleset::write_chain(Chains::iterator chain, const Counts& counts, Transaction& transaction) {
+void Ruleset::write_chain(Chains::iterator chain, std::set<Object>& spare,
+                          Transaction& transaction) {
   const auto& [layer, key] = chain->first;
   auto& [filters, name, branches, objects] = chain->second;
   if (!name.empty()) {
@@ -156,14 +170,14 @@ void Ruleset::write_chain(Chains::iterator chain, const Counts& counts, Transact
   std::set<Object> unused = std::exchange(objects, {});
   const auto is_new = [&](const Object& object) {
     chain->second.objects.insert(object);
-    return unused.erase(object) == 0;
+    return unused.erase(object) + spare.erase(object) == 0;
   };
   std::vector<Run::value_type> all;
   for (const auto& one : filters) {
     const Filter& filter = all.emplace_back(&one)->second;
     transaction.set_tag(filter.id);
     if (const std::string counter = counter_name(filter.id); is_new({NFT_OBJECT_COUNTER, counter}))
-      transaction.add_counter(counter, counts.contains(counter) ? counts.at(counter) : Count{});
+      transaction.add_counter(counter);
     for (const Limit& limit : limits_of(filter)) {
       if (is_new({NFT_OBJECT_LIMIT, limit.name}))
         transaction.add_limit(limit.name, limit.rate, limit.is_of_bytes);

@@ -24,7 +24,7 @@ class Ruleset {
 
   // Makes the table, or throws std::runtime_error.
   Ruleset();
-  // The socket owns one already, which the first change replaces, all but its counts.
+  // The socket owns one already, whose rules the first change replaces.
   explicit Ruleset(FileDescriptor socket) : socket_{std::move(socket)} {}
 
   [[nodiscard]] int descriptor() const { return socket_.get(); }
@@ -49,7 +49,6 @@ class Ruleset {
     }
   };
   using Place = std::pair<Layer, std::vector<std::uint8_t>>;  // with the key of the hash
-  using Object = std::pair<std::uint32_t, std::string>;  // a counter's or limit's type and name
   struct Chain {
     std::map<flow::Match, Filter> filters;
     // What the kernel has.
@@ -61,9 +60,9 @@ class Ruleset {
   using Run = std::span<const std::pair<const flow::Match, Filter>* const>;
 
   static Place place_of(const flow::Match& match);
-  std::set<Place> start_afresh(Transaction& transaction);
+  std::set<Place> start_afresh(const Contents& earlier, Transaction& transaction);
   std::vector<Transaction::Refusal> write(std::set<Place> places);
-  void write_chain(Chains::iterator chain, const Counts& counts, Transaction& transaction);
+  void write_chain(Chains::iterator chain, std::set<Object>& spare, Transaction& transaction);
   void write_run(Run run, const flow::Case& known, const std::string& name, Chains::iterator chain,
                  Transaction& transaction);
   static void write_filter(const flow::Match& match, const Filter& filter, const Layer& layer,

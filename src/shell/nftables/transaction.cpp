@@ -75,6 +75,33 @@ char* room_in(Buffer& messages) {
   return reinterpret_cast<char*>(messages.prepare(longest_message));
 }
 
+const nlattr* attribute_in(const nlmsghdr& message, std::uint16_t type) {
+  const auto* end = static_cast<const char*>(mnl_nlmsg_get_payload_tail(&message));
+  for (const auto* one =
+           static_cast<const nlattr*>(mnl_nlmsg_get_payload_offset(&message, sizeof(nfgenmsg)));
+       mnl_attr_ok(one, static_cast<int>(end - reinterpret_cast<const char*>(one)));
+       one = mnl_attr_next(one)) {
+    if (mnl_attr_get_type(one) == type) return one;
+  }
+  throw std::system_error{EBADMSG, std::generic_category(), "listing nftables"};
+}
+
+// Lists things of one kind in our table. False if any table has changed meanwhile.
+bool list_ours(std::uint16_t request, std::uint16_t table_attribute,
+               const kernel::MessageHandler& handler) {
+  kernel::Netlink netlink{NETLINK_NETFILTER};
+  netlink.start<nfgenmsg>(NFNL_SUBSYS_NFTABLES << 8 | request, NLM_F_DUMP).nfgen_family =
+      NFPROTO_INET;
+  return netlink.list([&](const nlmsghdr& message) {
+    if (std::string_view{mnl_attr_get_str(attribute_in(message, table_attribute))} == table_name)
+      handler(message);
+  });
+}
+
+std::uint32_t object_type_in(const nlmsghdr& message) {
+  return ntohl(mnl_attr_get_u32(attribute_in(message, NFTA_OBJ_TYPE)));
+}
+
 }  // namespace
 
 FileDescriptor open_socket() {
@@ -89,14 +116,9 @@ FileDescriptor open_socket() {
 }
 
 Counts read_counters() {
-  kernel::Netlink netlink{NETLINK_NETFILTER};
   Counts counts;
-  netlink.start<nfgenmsg>(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETOBJ, NLM_F_DUMP).nfgen_family =
-      NFPROTO_INET;
-  netlink.put(NFTA_OBJ_TABLE,
-              Bytes{reinterpret_cast<const std::uint8_t*>(table_name), strlen(table_name) + 1});
-  netlink.put_value(NFTA_OBJ_TYPE, htonl(NFT_OBJECT_COUNTER));
-  netlink.list([&](const nlmsghdr& message) {
+  list_ours(NFT_MSG_GETOBJ, NFTA_OBJ_TABLE, [&](const nlmsghdr& message) {
+    if (object_type_in(message) != NFT_OBJECT_COUNTER) return;
     const auto counter = new_object();
     checked(nftnl().obj_nlmsg_parse(&message, counter.get()), "reading a counter");
     counts[nftnl().obj_get_str(counter.get(), NFTNL_OBJ_NAME)] = {
@@ -104,6 +126,25 @@ Counts read_counters() {
         nftnl().obj_get_u64(counter.get(), NFTNL_OBJ_CTR_BYTES)};
   });
   return counts;
+}
+
+Contents read_contents() {
+  Contents contents;
+  const auto add_map = [&](const nlmsghdr& message) {
+    contents.maps.emplace_back(mnl_attr_get_str(attribute_in(message, NFTA_SET_NAME)));
+  };
+  const auto add_chain = [&](const nlmsghdr& message) {
+    contents.chains.emplace_back(mnl_attr_get_str(attribute_in(message, NFTA_CHAIN_NAME)));
+  };
+  const auto add_object = [&](const nlmsghdr& message) {
+    contents.objects.emplace(object_type_in(message),
+                             mnl_attr_get_str(attribute_in(message, NFTA_OBJ_NAME)));
+  };
+  if (!list_ours(NFT_MSG_GETSET, NFTA_SET_TABLE, add_map) ||
+      !list_ours(NFT_MSG_GETCHAIN, NFTA_CHAIN_TABLE, add_chain) ||
+      !list_ours(NFT_MSG_GETOBJ, NFTA_OBJ_TABLE, add_object))
+    throw std::system_error{EAGAIN, std::generic_category(), "listing the table"};
+  return contents;
 }
 
 Transaction::Transaction(int socket) : socket_{socket} {
@@ -136,8 +177,10 @@ void Transaction::add_table() {
   write(NFT_MSG_NEWTABLE, create, table, &Library::table_nlmsg_build_payload);
 }
 
-void Transaction::delete_table() {
-  write(NFT_MSG_DELTABLE, 0, our_table(), &Library::table_nlmsg_build_payload);
+void Transaction::flush_table() {
+  const Statement any;
+  nftnl().rule_set_str(any.get(), NFTNL_RULE_TABLE, table_name);
+  write(NFT_MSG_DELRULE, 0, any.get(), &Library::rule_nlmsg_build_payload);
 }
 
 void Transaction::add_forward_chain(const std::string& name) {
@@ -194,10 +237,9 @@ void Transaction::delete_jump(const std::string& map, Bytes key) {
   write(NFT_MSG_DELSETELEM, 0, elements, &Library::set_elems_nlmsg_build_payload);
 }
 
-void Transaction::add_counter(const std::string& name, Count count) {
+void Transaction::add_counter(const std::string& name) {
   const auto counter = object_named(NFT_OBJECT_COUNTER, name);
-  nftnl().obj_set_u64(counter.get(), NFTNL_OBJ_CTR_PKTS, count.packets);
-  nftnl().obj_set_u64(counter.get(), NFTNL_OBJ_CTR_BYTES, count.bytes);
+  nftnl().obj_set_u64(counter.get(), NFTNL_OBJ_CTR_PKTS, 0);
   write(NFT_MSG_NEWOBJ, create, counter, &Library::obj_nlmsg_build_payload);
 }
 

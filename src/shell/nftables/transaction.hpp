@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/base/file_descriptor.hpp"
 #include "shell/nftables/statement.hpp"
@@ -18,6 +19,15 @@ using Counts = std::map<std::string, Count>;  // by the counters' names
 // Any thread may call it. Throws std::system_error.
 Counts read_counters();
 
+using Object = std::pair<std::uint32_t, std::string>;  // a counter's or limit's type and name
+struct Contents {
+  std::vector<std::string> maps;
+  std::vector<std::string> chains;
+  std::set<Object> objects;
+};
+// Likewise.
+Contents read_contents();
+
 // Changes to the table `inet kestrel`, of which the kernel makes all or none.
 class Transaction {
  public:
@@ -31,7 +41,7 @@ class Transaction {
   // Marks the changes that follow, for a refusal.
   void set_tag(std::uint64_t tag) { tag_ = tag; }
   void add_table();
-  void delete_table();
+  void flush_table();  // of its rules
   void add_forward_chain(const std::string& name);
   void add_chain(const std::string& name);
   void flush_chain(const std::string& name);
@@ -42,7 +52,7 @@ class Transaction {
   void delete_map(const std::string& name);
   void add_jump(const std::string& map, Bytes key, const std::string& chain);
   void delete_jump(const std::string& map, Bytes key);
-  void add_counter(const std::string& name, Count count);
+  void add_counter(const std::string& name);
   void add_limit(const std::string& name, std::uint64_t rate, bool is_of_bytes);
   void delete_object(std::uint32_t type, const std::string& name);
 

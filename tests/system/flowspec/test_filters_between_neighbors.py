@@ -79,6 +79,26 @@ def test_rules_obey_the_business_rules_across_two_borders(network: Network) -> N
     wait_equal(lambda: speakers[0].session.rule_messages, sent + 5)
 
 
+def test_a_reflector_with_clients_of_another_make(network: Network) -> None:
+    kestrel = Kestrel(network)
+    client = FlowSpeaker(network, 64500).attach(kestrel, None, reflector_client=True)
+    one, other = (FlowSpeaker(network, 64500).attach(kestrel, None) for _ in range(2))
+    transit = FlowSpeaker(network, 64502).attach(kestrel, "provider", local_as=64999)
+    start_with(kestrel, client, one, other, transit)
+    clients, ones = towards("11.0.0.7/32"), towards("12.0.0.7/32")
+    one.filter(ones)
+    wait_equal(client.rules, {ones: ()})
+    client.filter(clients)
+    wait_equal(other.rules, {clients: ()})
+    assert other.session.rules[clients][wire.ORIGINATOR_ID].value == wire.packed(client.id)
+    assert not transit.rules()
+    config = kestrel.write_config()
+    config.write_text(config.read_text().replace(
+        "reflector_client", 'ours = { prefix = "11.0.0.0/8 le 32" }\nreflector_client'))
+    kestrel.ctl("reload")
+    wait_equal(transit.rules, {clients: (64999,)})
+
+
 def test_a_route_server_passes_rules_between_its_clients(network: Network) -> None:
     server = Kestrel(network)
     one, other = (FlowSpeaker(network, asn).attach(server, "route-server-client")
