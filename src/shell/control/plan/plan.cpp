@@ -3,6 +3,7 @@
 #include "core/forecast/forecast.hpp"
 #include "core/router/hidden_specifics.hpp"
 #include "core/router/learned_conditions.hpp"
+#include "shell/control/commands/arguments.hpp"
 #include "shell/control/plan/unknowns.hpp"
 #include "shell/control/text/record.hpp"
 #include "shell/io/memory.hpp"
@@ -15,12 +16,13 @@ constexpr std::size_t routes_shown = 20;
 class Plan {
  public:
   Plan(const Router& router, const DaemonHooks& daemon, std::shared_ptr<const Candidate> candidate,
-       bool json, bool shows_all)
+       std::optional<NeighborRef> lost, bool json, bool shows_all)
       : router_{router},
         selection_{router.selection()},
         daemon_{daemon},
         running_{router.settings().config},
         candidate_{std::move(candidate)},
+        lost_{std::move(lost)},
         json_{json},
         shows_all_{shows_all} {}
 
@@ -38,23 +40,46 @@ class Plan {
     if (router_.has_dead_routes()) return now;
     if (!forecast_) begin_forecast();
     forecast_->follow_sessions();
+    wording_ = {};  // a slot may have another neighbor by now
     const Instant until = Clock::now() + slice_length;
     bool has_more = true;
     while (has_more && Clock::now() < until) has_more = step();
     out += std::exchange(moves_, {});
     if (!has_more) out += json_ ? conclusion_as_json() : conclusion_as_text();
     is_told_ = !has_more;
-    return now;
+    return is_told_ && lost_ ? finished : now;
   }
 
  private:
+  // What stands before and after the prefix in a route's line.
+  struct Wording {
+    std::optional<Slot> from;
+    std::optional<Slot> to;
+    std::string lead;
+    std::string tail;
+  };
+
   void begin_forecast() {
     const auto judge = [&] {
-      conditional_ = routes_in_prospect(selection_, candidate_->config, candidate_->host);
+      conditional_ =
+          routes_in_prospect(selection_, candidate_->config, candidate_->host, lost_slot());
     };
     if (!run_if_memory_allows(judge)) throw CommandError{"there is not enough memory for a plan"};
     forecast_.emplace(router_, candidate_->config, std::bind_front(&Plan::move, this),
-                      candidate_->roas, aggregates_among(conditional_));
+                      candidate_->roas, aggregates_among(conditional_),
+                      lost_ ? (*lost_)->config().name : "");
+  }
+
+  [[nodiscard]] std::optional<Slot> lost_slot() const {
+    return lost_.transform([](const NeighborRef& neighbor) { return neighbor->slot(); });
+  }
+
+  [[nodiscard]] PerFamily<bool> provided_families() const {
+    std::vector<Source> sources;
+    for (Slot slot = 0; const Source& source : selection_.sources()) {
+      if (source.neighbor_slot(slot++) != lost_slot()) sources.push_back(source);
+    }
+    return Originator::provided_families(sources);
   }
 
   bool step() {
@@ -86,8 +111,8 @@ class Plan {
     } else if (const auto live = conditional_.find(route.prefix); live != conditional_.end()) {
       Originator::pack_own(live->second.attributes, words, is_default);
     } else if (is_default) {
-      const PerFamily<bool> provided = Originator::provided_families(selection_.sources());
-      Originator::pack_default(*candidate_->config, provided[route.prefix.family()], words);
+      const bool has_provider = provided_families()[route.prefix.family()];
+      Originator::pack_default(*candidate_->config, has_provider, words);
     }
     forecast_->add({{&route.prefix, 1}, 1, selection_.find(route.prefix), words});
   }
@@ -117,17 +142,39 @@ class Plan {
   }
 
   void move(const Prefix& prefix, std::optional<Slot> from, std::optional<Slot> to) {
-    if (++move_count_ > routes_shown && !shows_all_) return;
+    if (from && to) {
+      const Slot taker = selection_.sources()[*to].neighbor_slot(*to);
+      taken_.resize(std::max<std::size_t>(taken_.size(), taker + 1));
+      ++taken_[taker];
+    }
+    ++move_count_;
+    // Routes that a neighbor's loss would only move must not crowd out those that it would end.
+    std::size_t& shown = lost_ && !to ? losses_shown_ : moves_shown_;
+    if (shown == routes_shown && !shows_all_) return;
+    ++shown;
+    if (wording_.lead.empty() || wording_.from != from || wording_.to != to) reword(from, to);
+    fmt::format_to(std::back_inserter(moves_), "{}{:{}}{}", wording_.lead, to_string(prefix),
+                   json_ ? 1 : 20, wording_.tail);
+  }
+
+  void reword(std::optional<Slot> from, std::optional<Slot> to) {
     const char* if_installed = to ? "moved" : "lost";
     const char* change = from ? if_installed : "gained";
-    moves_ += json_ ? json_line({{"kind", "route"},
-                                 {"prefix", to_string(prefix)},
-                                 {"change", change},
-                                 {"from", name_of(from)},
-                                 {"to", name_of(to)}})
-                    : fmt::format("{:6} {:20} {} -> {}\n", change, to_string(prefix),
-                                  from ? to_text(name_of(from)) : "no route",
-                                  to ? to_text(name_of(to)) : "no route");
+    if (json_) {
+      wording_ = {from, to, R"({"kind":"route","prefix":")",
+                  fmt::format(R"(","change":"{}","from":{},"to":{}}}{})", change,
+                              to_json(name_of(from)), to_json(name_of(to)), '\n')};
+    } else {
+      wording_ = {from, to, fmt::format("{:6} ", change),
+                  fmt::format(" {} -> {}\n", from ? to_text(name_of(from)) : "no route",
+                              to ? to_text(name_of(to)) : "no route")};
+    }
+  }
+
+  // How many of the lost neighbor's routes would be replaced by this one's.
+  [[nodiscard]] std::size_t taken_by(const Neighbor* neighbor) const {
+    if (!lost_ || neighbor == nullptr || neighbor->slot() >= taken_.size()) return 0;
+    return taken_[neighbor->slot()];
   }
 
   // Only the neighbors for which something changes.
@@ -137,7 +184,8 @@ class Plan {
     for (const SessionFate& fate : forecast_->fates()) {
       const auto [in, out] = forecast_->tally(fate);
       const std::size_t changes = in.gained + in.lost + out.gained + out.lost + out.changed;
-      if (fate.kind == SessionFate::Kind::kept && changes == 0) continue;
+      const std::size_t taken = taken_by(fate.neighbor);
+      if (fate.kind == SessionFate::Kind::kept && changes + taken == 0) continue;
       records.push_back({{"kind", "neighbor"},
                          {"name", fate.name},
                          {"session", kinds.at(std::to_underlying(fate.kind))},
@@ -147,6 +195,7 @@ class Plan {
                          {"advertised_gained", out.gained},
                          {"advertised_lost", out.lost},
                          {"advertised_changed", out.changed}});
+      if (lost_) records.back()["takes_over"] = taken;
     }
     return records;
   }
@@ -174,6 +223,12 @@ class Plan {
   [[nodiscard]] std::vector<std::string> unknowns() const {
     std::vector<std::string> all = unknowns_outside(*running_, *candidate_->config);
     std::ranges::copy(forecast_->unknowns(), std::back_inserter(all));
+    const auto may_have_a_backup = [&](const auto& neighbor) {
+      return neighbor->is_established() && neighbor->slot() != lost_slot();
+    };
+    if (lost_ && forecast_->routes().lost > 0 &&
+        std::ranges::any_of(router_.neighbors(), may_have_a_backup))
+      all.emplace_back("the backups that neighbors offer only once their route through us is gone");
     const KernelTable* kernel = router_.kernel();
     if (kernel != nullptr &&
         kernel->would_refuse_others(router_.roster().wanted_under(*candidate_->config)))
@@ -216,11 +271,14 @@ class Plan {
     std::string in_kernel = kernel_changes_as_text();
     if (records.empty() && move_count_ == 0) return in_kernel;
     std::string text;
-    if (move_count_ > routes_shown && !shows_all_) {
-      text = fmt::format("... and {} more; --all lists them.\n", move_count_ - routes_shown);
-    }
+    if (const std::size_t more = move_count_ - moves_shown_ - losses_shown_; more > 0)
+      text = fmt::format("... and {} more; --all lists them.\n", more);
     text += fmt::format("Installed routes: {} gained, {} lost, {} moved to another neighbor.\n",
                         routes.gained, routes.lost, routes.changed);
+    for (const auto& neighbor : router_.neighbors()) {
+      if (const std::size_t taken = taken_by(neighbor.get()); taken > 0)
+        text += fmt::format("{} would take over {}.\n", to_text(neighbor->config().name), taken);
+    }
     text += in_kernel;
     if (records.empty()) return text;
     return text + '\n' +
@@ -241,6 +299,7 @@ class Plan {
   const DaemonHooks& daemon_;
   std::shared_ptr<const Config> running_;
   std::shared_ptr<const Candidate> candidate_;
+  std::optional<NeighborRef> lost_;
   bool json_;
   bool shows_all_;
   std::optional<Forecast> forecast_;
@@ -248,7 +307,11 @@ class Plan {
   PageId next_page_ = 0;
   std::string moves_;
   std::size_t move_count_ = 0;
-  LiveRouteMap conditional_;  // what [[originate]] would make of the present routes
+  std::size_t moves_shown_ = 0;
+  std::size_t losses_shown_ = 0;
+  Wording wording_;
+  std::vector<std::size_t> taken_;  // moved routes, by the slot of their new neighbor
+  LiveRouteMap conditional_;        // what [[originate]] would make of the present routes
   bool is_told_ = false;
 };
 
@@ -257,13 +320,19 @@ class Plan {
 Answer plan(const Router& router, const DaemonHooks& daemon, CandidateReader& reader,
             Request& request) {
   const bool shows_all = request.take_flag("--all");
-  const std::filesystem::path path = request.at_end() ? daemon.config_path : request.take("FILE");
+  std::optional<NeighborRef> lost;
+  std::optional<std::filesystem::path> path;
+  if (const auto name = request.take_option("--lose")) {
+    lost.emplace(router, neighbor_in(router, *name));
+  } else {
+    path = request.at_end() ? daemon.config_path : request.take("FILE");
+  }
   request.expect_end();
   auto candidate =
       reader.read(path, router.settings().config, router.originator().live().from_host());
   return std::bind_front(
-      &Plan::advance,
-      std::make_unique<Plan>(router, daemon, std::move(candidate), request.json, shows_all));
+      &Plan::advance, std::make_unique<Plan>(router, daemon, std::move(candidate), std::move(lost),
+                                             request.json, shows_all));
 }
 
 }  // namespace kestrel::control
