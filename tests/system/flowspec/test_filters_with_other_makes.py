@@ -38,6 +38,7 @@ def test_the_example_stops_attacks(network: Network) -> None:
         route three { match { source 13.0.0.0/8; tcp-flags [ syn ]; fragment [ first-fragment ]; }
                       then { rate-limit 9600; } } }""")
     detector.families = "ipv4 flow; ipv6 flow;"
+    edge.host.write("shop-prefixes.txt", "\n".join(SPACES.values()))
     start_example(edge, "flowspec.toml", {})
     forward_packets(edge.host)
     for peer in (customer, transit):
