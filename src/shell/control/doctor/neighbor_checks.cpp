@@ -5,6 +5,7 @@
 #include "shell/control/doctor/session_errors.hpp"
 #include "shell/control/doctor/session_failures.hpp"
 #include "shell/control/text/record.hpp"
+#include "shell/io/tcp_ao.hpp"
 
 namespace kestrel::control {
 namespace {
@@ -30,6 +31,11 @@ void check_session(const SessionFailures& failures, const Neighbor& neighbor, Lo
                              quote(config.session.interface), config.name),
                  "Create it, or correct `interface`. That takes a name, and no pattern.",
                  &neighbor});
+  } else if (!config.session.keys.empty() && !tcp_ao::is_supported()) {
+    look.report(
+        {"no_tcp_ao",
+         fmt::format("The session with {} stays closed: {}.", config.name, tcp_ao::unsupported),
+         "Boot such a kernel, or agree on a `password` in place of `keys`.", &neighbor});
   } else if (!neighbor.is_established()) {
     const std::string& error = neighbor.session().last_error();
     const bool is_kept_out =
@@ -112,6 +118,20 @@ void check_bfd(const Neighbor& neighbor, Look& look) {
                .may_pass = true});
 }
 
+void check_key(const Neighbor& neighbor, Look& look) {
+  const KeyChain& keys = neighbor.config().session.keys;
+  const Connection* connection = neighbor.session().established();
+  const auto in_use =
+      keys.empty() || connection == nullptr ? std::nullopt : connection->key_in_use();
+  if (!in_use || in_use == keys.front().send_id) return;
+  look.report({.code = "other_key_in_use",
+               .finding = fmt::format("{} asks for TCP-AO key {}, but we prefer key {}.",
+                                      neighbor.config().name, *in_use, keys.front().send_id),
+               .advice = "Prefer the same key at both ends before you remove either.",
+               .neighbor = &neighbor,
+               .may_pass = true});
+}
+
 // Any neighbor lags while it is sent a table. A slow one has kept our bytes waiting for all of the
 // doctor's patience, and at that pace needs twice as long again.
 class SlowReaders {
@@ -166,6 +186,7 @@ void add_neighbor_checks(Doctor& doctor, Router& router, Host& host) {
   for (const auto check : {check_session, check_link})
     add_for_each([=](const Neighbor& neighbor, Look& look) { check(*failures, neighbor, look); });
   add_for_each(check_bfd);
+  add_for_each(check_key);
   add_for_each(check_limits);
   doctor.add(SlowReaders{router, host});
 }
