@@ -5,6 +5,7 @@ namespace {
 
 bool only_announces(const Update& update) {
   return update.fault.empty() && !update.treat_as_withdraw && !update.end_of_rib &&
+         update.other_reach.empty() && update.other_unreach.empty() &&
          std::ranges::all_of(update.withdrawn, [](Nlri nlri) { return nlri.bytes.empty(); });
 }
 
