@@ -27,6 +27,7 @@ class ClientForms : private RowFollower {
     Id form = Id::none;
     Slot source = local_slot;
     bool is_private = false;
+    bool meets_only_broad_rules = false;  // of that client's (shared_rules.hpp)
     // Of `asns`: its path and those that it must not go to, and then those that it may go to.
     std::uint16_t barred_end = 0;
     std::uint16_t end = 0;
@@ -38,7 +39,9 @@ class ClientForms : private RowFollower {
     OfferId installed = OfferId::none;
     Id first_form = Id::none;  // to load ahead
     bool is_complete = false;  // there is no further route
-    std::uint64_t kind = 0;    // of the client for whom it was made
+    // Of the kind of client for whom it was made.
+    std::uint64_t key = 0;
+    std::uint64_t broad_key = 0;
     PrefixGroup ids;
     Bytes nlri;
     std::span<const Choice> choices;

@@ -49,8 +49,9 @@ const ClientForms::Menu* ClientRoutes::menus_of(RowId row, unsigned client) {
 // For those of `ids` that the client gets alike.
 ClientForms::Menu& ClientRoutes::make_menu(RowId row, PrefixGroup ids, unsigned client) {
   SharedRules& rules = bank_.rules();
+  const SharedRules::Kind kind = rules.kind_of(table_, client);
   const Menu blank{
-      .installed = ranking_.front(), .kind = rules.kind_of(table_, client).key, .ids = ids};
+      .installed = ranking_.front(), .key = kind.key, .broad_key = kind.broad_key, .ids = ids};
   Menu& menu = forms_.keep(std::span<const Menu>{&blank, 1}).front();
   boost::container::small_vector<ClientForms::Choice, most_choices> choices;
   menu.is_complete = std::ranges::all_of(ranking_, [&](OfferId offer) {
@@ -61,6 +62,8 @@ ClientForms::Menu& ClientRoutes::make_menu(RowId row, PrefixGroup ids, unsigned 
         !list_asns(bank_, route, forms_, choice))
       return false;
     const Lot lot = sort(rules, offer, row, menu.ids, bit(client)).front();
+    choice.meets_only_broad_rules =
+        !rules.may_single_out({choice.asns, choice.barred_end}, bit(client));
     choice.treatment = lot.treatment;
     choice.form = lot.form;
     choices.push_back(choice);
@@ -80,11 +83,17 @@ inline bool ClientRoutes::serves(const Menu& menu, const ClientForms::Choice& ch
                                  SlotMask clients) {
   SharedRules& rules = bank_.rules();
   const SharedRules::Kind kind = rules.kind_of(table_, lowest_bit(clients));
-  if (kind.key == menu.kind && (clients & ~kind.members) == 0 && !kind.uses_roas) return true;
-  std::optional sorting = rules.sort_by_path({choice.asns, choice.barred_end}, clients);
-  if (!sorting) sorting = screen(rules, offer_from(choice.source, row), menu.ids, clients);
-  return sorting->refusing == 0 && sorting->lots.size() == 1 && sorting->tags.empty() &&
-         sorting->by_prefix == 0 && kind.dialect + sorting->lots.front().key == choice.treatment;
+  if (!kind.uses_roas) {
+    if (kind.key == menu.key && (clients & ~kind.members) == 0) return true;
+    if (kind.broad_key == menu.broad_key && (clients & ~kind.broadly_alike) == 0 &&
+        choice.meets_only_broad_rules &&
+        !rules.may_single_out({choice.asns, choice.barred_end}, clients))
+      return true;
+  }
+  const SharedRules::Sorting sorting =
+      screen(rules, offer_from(choice.source, row), menu.ids, clients);
+  return sorting.refusing == 0 && sorting.lots.size() == 1 && sorting.tags.empty() &&
+         sorting.by_prefix == 0 && kind.dialect + sorting.lots.front().key == choice.treatment;
 }
 
 // False if it does not serve them all.

@@ -76,7 +76,6 @@ RuleTests::Id RuleTests::add(const Condition& condition, SlotMask users) {
     index(found->second);
   }
   tests_[found->second].users |= users;
-  if (!tests_[found->second].has_keys) needing_no_key_ |= users;
   if (condition.reads() == RoutePart::prefix) reading_prefixes_ |= users;
   if (condition.reads() == RoutePart::communities) reading_communities_ |= users;
   return found->second;
@@ -111,29 +110,20 @@ void RuleTests::index(Id id) {
   }
 }
 
-void RuleTests::begin_route() {
-  for (const Id id : met_) tests_[id].hits = 0;
-  met_.clear();
-  label_count_ = prefix_count_ = 0;
-}
-
-bool RuleTests::run_on_path(std::span<const std::uint32_t> asns, SlotMask users) {
-  const auto is_sought = [&](std::uint32_t asn) {
+bool RuleTests::is_any_sought(std::span<const std::uint32_t> asns, SlotMask users) const {
+  return std::ranges::any_of(asns, [&](std::uint32_t asn) {
     const auto found = by_key_.find(RouteKey::of(Asn{asn}));
     return found != by_key_.end() && std::ranges::any_of(found->second, [&](Id id) {
              return (tests_[id].users & users) != 0;
            });
-  };
-  if ((users & reading_more_than_paths()) != 0 || std::ranges::any_of(asns, is_sought))
-    return false;
-  begin_route();
-  label_count_ = 1;
-  return true;
+  });
 }
 
 void RuleTests::run(const Table& table, OfferId offer, std::span<const PrefixGroup> places,
                     SlotMask users) {
-  begin_route();
+  for (const Id id : met_) tests_[id].hits = 0;
+  met_.clear();
+  label_count_ = prefix_count_ = 0;
   const Offer route = table.offers[offer];
   const bool reads_labels =
       route.is_labelled() && (route.is_tailed() || (users & reading_communities_) != 0);

@@ -41,12 +41,12 @@ class RuleTests {
 
   // Tries the tests that any of `users` needs on the offer, with each of these prefixes.
   void run(const Table& table, OfferId offer, std::span<const PrefixGroup> places, SlotMask users);
-  // The same, if these ASes of a route's path show that it meets none of them. False otherwise.
-  bool run_on_path(std::span<const std::uint32_t> asns, SlotMask users);
-  // Those for whom that never succeeds.
-  [[nodiscard]] SlotMask reading_more_than_paths() const {
-    return reading_prefixes_ | reading_communities_ | needing_no_key_;
+  // Whether a route meets the test only if its path has one of certain ASes.
+  [[nodiscard]] bool seeks_an_as(Id id) const {
+    return tests_[id].has_keys && tests_[id].condition->reads() == RoutePart::path;
   }
+  // Whether such a test of theirs seeks any of these.
+  [[nodiscard]] bool is_any_sought(std::span<const std::uint32_t> asns, SlotMask users) const;
   // Those that hold for any of the prefixes.
   [[nodiscard]] std::span<const Id> met() const { return met_; }
   [[nodiscard]] bool may_give(Id id, bool result) const {
@@ -72,7 +72,6 @@ class RuleTests {
   };
 
   void index(Id id);
-  void begin_route();
   void try_attributes(const Table& table, OfferId offer, Label label, SlotMask users);
   void try_prefix(const Prefix& prefix, SlotMask users);
   void note_hit(Id id) {
@@ -89,7 +88,6 @@ class RuleTests {
   std::size_t indexed_entries_ = 0;
   SlotMask reading_prefixes_ = 0;
   SlotMask reading_communities_ = 0;
-  SlotMask needing_no_key_ = 0;
 
   std::vector<Id> met_;
   std::uint64_t trial_ = 0;

@@ -81,21 +81,27 @@ void SharedRules::index() {
   boost::unordered_flat_map<std::uint64_t, std::uint32_t> places;
   for_each_alike(profiles_, [&](SlotMask kind, const ExportProfile& profile) {
     const std::uint64_t dialect = profile.dialect();
-    const std::uint64_t key = dialect + (profile.filter ? profile.filter->fingerprint() + 1 : 0);
-    for (const unsigned position : SetBits{kind})
-      kinds_[position] = {kind, dialect, key, profile.roas != nullptr};
-    if (!profile.filter) return;
-    std::vector<Screen> screens = profile.filter->screens();
-    // Without room, the filter counts as one rule that any route may meet.
-    if (bytes_for(screens) > bytes_left) screens = profile.filter->Filter::screens();
-    bytes_left -= std::min(bytes_left, bytes_for(screens));
-    for (const Screen& screen : screens) add_screen(screen, kind, places);
+    Kind its{kind, dialect, dialect, dialect, 0, profile.roas != nullptr};
+    if (profile.filter) {
+      its.key += profile.filter->fingerprint() + 1;
+      std::vector<Screen> screens = profile.filter->screens();
+      // Without room, the filter counts as one rule that any route may meet.
+      if (bytes_for(screens) > bytes_left) screens = profile.filter->Filter::screens();
+      bytes_left -= std::min(bytes_left, bytes_for(screens));
+      for (const Screen& screen : screens)
+        its.broad_key += add_screen(screen, kind, places) ? screen.identity : 0;
+    }
+    for (const unsigned position : SetBits{kind}) kinds_[position] = its;
   });
+  for (SlotMask left = members_, alike = 0; left != 0; left &= ~alike) {
+    keep_alike(alike = left, [&](unsigned at) { return kinds_[at].broad_key; });
+    for (const unsigned position : SetBits{alike}) kinds_[position].broadly_alike = alike;
+  }
   for (SharedScreen& screen : screens_) index_tags(screen);
   tests_.seal();
 }
 
-void SharedRules::add_screen(const Screen& screen, SlotMask kind,
+bool SharedRules::add_screen(const Screen& screen, SlotMask kind,
                              boost::unordered_flat_map<std::uint64_t, std::uint32_t>& places) {
   effort::spend(200);
   const ExportProfile& profile = profiles_[lowest_bit(kind)];
@@ -125,10 +131,13 @@ void SharedRules::add_screen(const Screen& screen, SlotMask kind,
     for (const unsigned position : SetBits{kind})
       shared.tags[at].values[position] = screen.tags[at];
   }
-  if (!is_new) return;
+  const bool is_broad = std::ranges::none_of(
+      shared.checks, [&](Check check) { return check.expected && tests_.seeks_an_as(check.test); });
+  if (!is_new) return is_broad;
   const auto needed = std::ranges::find_if(shared.checks, &Check::expected);
   (needed == shared.checks.end() ? open_screens_ : consequences_of(needed->test).screens)
       .push_back(place->second);
+  return is_broad;
 }
 
 void SharedRules::index_tags(SharedScreen& screen) {
@@ -162,10 +171,6 @@ SharedRules::Sorting SharedRules::sort(const Table& table, OfferId offer,
                                        SlotMask apart) {
   follow_budget(table);
   tests_.run(table, offer, places, among);
-  return sort_by_tests(among, apart);
-}
-
-SharedRules::Sorting SharedRules::sort_by_tests(SlotMask among, SlotMask apart) {
   SlotMask refusing = 0;
   SlotMask by_prefix = 0;
   passed_.clear();

@@ -36,6 +36,9 @@ class SharedRules {
     SlotMask members = 0;
     std::uint64_t dialect = 0;
     std::uint64_t key = 0;  // for that and the rules
+    // For the dialect and the *broad* rules, which are those that seek no AS in the path.
+    std::uint64_t broad_key = 0;
+    SlotMask broadly_alike = 0;
     bool uses_roas = false;
   };
   struct Sorting {
@@ -73,14 +76,10 @@ class SharedRules {
   // is valid until the next call.
   Sorting sort(const Table& table, OfferId offer, std::span<const PrefixGroup> places,
                SlotMask among, SlotMask apart);
-  // The same without reading the route, if a list with all ASes of its path is enough. That needs
-  // a call of kind_of() first.
-  std::optional<Sorting> sort_by_path(std::span<const std::uint32_t> asns, SlotMask among) {
-    if (!tests_.run_on_path(asns, among)) return std::nullopt;
-    return sort_by_tests(among, 0);
-  }
-  [[nodiscard]] SlotMask reading_more_than_paths() const {
-    return tests_.reading_more_than_paths();
+  // False if a route with no other ASes in its path meets only their broad rules. It needs a call
+  // of kind_of() first.
+  [[nodiscard]] bool may_single_out(std::span<const std::uint32_t> asns, SlotMask among) const {
+    return tests_.is_any_sought(asns, among);
   }
 
  private:
@@ -105,11 +104,11 @@ class SharedRules {
 
   void follow_budget(const Table& table);
   void index();
-  void add_screen(const Screen& screen, SlotMask kind,
+  // Returns whether it is broad.
+  bool add_screen(const Screen& screen, SlotMask kind,
                   boost::unordered_flat_map<std::uint64_t, std::uint32_t>& places);
   void index_tags(SharedScreen& screen);
   Consequences& consequences_of(RuleTests::Id test);
-  Sorting sort_by_tests(SlotMask among, SlotMask apart);
   void divide(SlotMask members, std::uint64_t key);
 
   SlotMask members_ = 0;

@@ -326,7 +326,7 @@ TEST_P(PathGroups, KeepOneRecordForAllWhoStallInALargeChange) {
     is_withdrawn ? hub.withdraw(0, 0, routes) : hub.announce(0, 0, routes, {.path = {Asn{1001}}});
     hub.stage.advance(2s);
     hub.read();
-    ASSERT_FALSE(HasFailure());
+    ASSERT_FALSE(budget.has_refused());
     EXPECT_GE(hub.sender(11).apart().size(), routes);
 
     budget.settle(SIZE_MAX, 0);

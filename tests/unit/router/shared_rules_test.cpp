@@ -106,12 +106,26 @@ TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
   // In seed 237, one customer's new tag sorts before a route's own large community, and its old one
   // after it. That must not make the route look changed for the others of its lot.
   for (const std::uint32_t seed :
-       {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 237, 1001, 1002, 1003, 1004, 1005, 1006}) {
+       {1,    2,    3,    4,    5,    6,    7,    8,    9,    10,   11,   12,  237,
+        1001, 1002, 1003, 1004, 1005, 1006, 2001, 2002, 2003, 2006, 2010, 2014}) {
     if (HasFailure()) return;
     SCOPED_TRACE(seed);
     Draws draws{std::mt19937{seed}, seed > 1000};
     std::vector rules = draws.rules(seed == 1 ? 70 : 20);
     const std::array tables{draws.table(1), draws.table(2)};
+    // As at an exchange, they have one policy, and some have a rule about an AS as well.
+    for (const Rules common = rules.back();
+         Rules & its : std::span{rules}.first(seed > 2000 ? 20 : 0)) {
+      Rule own = draws.below(2) == 0 ? *draws.rule() : Rule{.outcome = Outcome::reject};
+      own.conditions.push_back({has_as(1000 + draws.below(60))});
+      its = common;
+      if (draws.below(4) != 0)
+        its.insert(its.begin() + draws.below(its.size() + 1), shared(std::move(own)));
+      if (seed % 2 == 0)
+        std::erase_if(its, [&](const auto& rule) {
+          return rule->outcome != Outcome::reject && std::ranges::count(common, rule) == 0;
+        });
+    }
     WatchedRouter router{rules, GetParam()};
     // Some runs have memory for only a part of the rules' index, and that part changes.
     const auto allow_memory = [&](std::size_t kibibytes) {
