@@ -84,6 +84,8 @@ std::string advice_on_last_error(const Neighbor& neighbor) {
   // TCP drops a segment with a wrong signature, or without one, in silence.
   const char* keys = config.session.password.empty() ? "whether it expects a `password`"
                                                      : "that both ends have the same `password`";
+  if (!config.session.keys.empty())
+    keys = "that both ends have the same ids, algorithms and secrets";
   if (error.text.empty() && config.passive)
     return fmt::format("It is passive, and has not called. Check its settings, and {}.", keys);
   return fmt::format("Check {}, and then the link, firewalls and `ttl_security`.", keys);
