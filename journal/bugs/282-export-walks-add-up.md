@@ -36,8 +36,8 @@ A variant with a prefix of its own for each client took over 150 s for its first
 
 **Tests.** `tests/system/deadlines/test_one_export_edit_takes_minutes.py`, and `Screens.StillTestACommunityAfterARuleThatCannotAddIt`.
 
-**Still open.** Rules that differ for each client and apply to every route, such as one that adds a community with its number, need an encoding for each client and path. For 1,500 clients and 150,000 paths those are 225 million, and the first table takes over 150 s (the marked case `own_bytes`).
-Neighbors that are not a route server's clients [now share that work](../shared-encodings.md).
+**Open at that time.** Rules that differ for each client and apply to every route, such as one that adds a community with its number, need an encoding for each client and path. For 1,500 clients and 150,000 paths those are 225 million, and the first table takes over 150 s (the marked case `own_bytes`).
+Ordinary neighbors [now share that work](../shared-encodings.md), and [so do a route server's clients](../one-output-path.md). That case takes under 30 s, and is no longer marked.
 
 **An attempt that failed.** With a tenth of that table, the routing thread took 13.9 and 14.4 s, where promise 3 needs 6. A fifth of it went to `ClientRules::divide`, which scanned every lot, and to searching the cache for forms that no other client shares.
 With both removed it took 10.9 and 12.9 s, on a busy host, so the change was not kept. The rest of the profile is flat, with copying at 14% and nothing else over 5%.
