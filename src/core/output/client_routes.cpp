@@ -19,6 +19,30 @@ std::uint64_t term(Term kind, const auto&... values) {
   return hash.value();
 }
 
+// Both narrow the clients to those who get what the lowest gets.
+unsigned narrow_to_prepends(const Steering& steering, SlotMask& clients) {
+  if (!steering.has_prepends()) return 0;
+  const unsigned count = steering.prepends_for(lowest_bit(clients));
+  clients &= steering.with_prepends(count);
+  return count;
+}
+
+std::uint64_t narrow_to_next_hop(const SharedRules& rules, Family family, SlotMask at_next_hop,
+                                 SlotMask& clients) {
+  const auto [ours, is_at_next_hop] = keep_alike(clients, [&](unsigned at) {
+    return std::pair{rules.profile(at).next_hop[family], (at_next_hop & bit(at)) != 0};
+  });
+  std::array<std::uint8_t, 2 * address_size(Family::ipv6)> bytes{};
+  if (ours) ours->write_to(bytes.data());
+  return term(Term::next_hop, bytes, is_at_next_hop);
+}
+
+void add_all(Differences& all, const Differences& more) {
+  for (const Difference& difference : more) {
+    for (const PrefixGroup ids : difference.ids) add_difference(all, difference.recipients, ids);
+  }
+}
+
 }  // namespace
 
 inline void ClientRoutes::begin_row() {
@@ -97,12 +121,11 @@ std::span<const ClientRoutes::Lot> ClientRoutes::sort(SharedRules& rules, OfferI
   if (route.is_labelled()) {
     narrow_to_labels(table_, row, ids);
     label = label_of(table_, offer, first_of(ids));
-    if (route.is_tailed()) clients &= ~bank_.on_tail(label);
   }
+  if (route.is_tailed()) clients &= ~bank_.on_tail(label);
   const SharedRules::Sorting sorting = screen(rules, offer, ids, clients);
   const Steering steering{bank_, route};
   const bool is_ours = !route.assessment().is_served;
-  const SlotMask at_next_hop = is_ours ? bank_.at_next_hop(table_, offer) : 0;
   lots_.clear();
   if (sorting.refusing != 0) lots_.push_back({sorting.refusing, term(Term::refusal)});
   for (const SharedRules::Lot& by_rules : sorting.lots) {
@@ -110,18 +133,11 @@ std::span<const ClientRoutes::Lot> ClientRoutes::sort(SharedRules& rules, OfferI
       const unsigned first = lowest_bit(left);
       const ExportProfile& profile = rules.profile(by_rules, first);
       Lot& lot = lots_.emplace_back(left, rules.kind_of(table_, first).dialect + by_rules.key);
-      const unsigned prepends = steering.has_prepends() ? steering.prepends_for(first) : 0;
-      if (steering.has_prepends()) lot.clients &= steering.with_prepends(prepends);
+      const unsigned prepends = narrow_to_prepends(steering, lot.clients);
       if (prepends != 0) lot.treatment += term(Term::prepends, prepends);
-      if (is_ours) {
-        const auto [ours, is_at_next_hop] = keep_alike(lot.clients, [&](unsigned at) {
-          return std::pair{rules.profile(at).next_hop[family_of(offer)],
-                           (at_next_hop & bit(at)) != 0};
-        });
-        std::array<std::uint8_t, 2 * address_size(Family::ipv6)> bytes{};
-        if (ours) ours->write_to(bytes.data());
-        lot.treatment += term(Term::next_hop, bytes, is_at_next_hop);
-      }
+      if (is_ours)
+        lot.treatment += narrow_to_next_hop(rules, family_of(offer),
+                                            bank_.at_next_hop(table_, offer), lot.clients);
       const bool is_by_prefix = (sorting.by_prefix & bit(first)) != 0;
       OwnTags tags = sorting.tags_of(first);
       // Each filter has its own tags, and its own meaning for the bits of a prefix's class.
@@ -195,21 +211,15 @@ Differences ClientRoutes::differences_from(SharedRules& before, RowId row,
     const SlotMask those = old.clients & share.clients;
     const PrefixGroup ids{share.ids.page, old.ids.prefixes & share.ids.prefixes};
     if (those == 0 || ids.prefixes == 0) return;
-    if (old.source != share.source || (old.tags == nullptr && share.tags == nullptr)) {
-      if (old.source != share.source || !forms_.are_alike(old.form, share.form))
-        add_difference(found, those, ids);
-      return;
-    }
-    if (old.form == ClientForms::Id::none || share.form == ClientForms::Id::none) {
+    const bool has_tags = old.tags != nullptr || share.tags != nullptr;
+    const bool has_routes = std::min(old.form, share.form) != ClientForms::Id::none;
+    if (old.source == share.source && has_tags && has_routes) {
+      if (!comparison_) comparison_ = std::make_unique<ExportComparison>(table_);
+      const OfferId offer = offer_from(share.source, row);
+      add_all(found, comparison_->run(bank_, {offer, before}, offer, {&ids, 1}, those,
+                                      with_other_changes));
+    } else if (old.source != share.source || !forms_.are_alike(old.form, share.form)) {
       add_difference(found, those, ids);
-      return;
-    }
-    if (!comparison_) comparison_ = std::make_unique<ExportComparison>(table_);
-    const OfferId offer = offer_from(share.source, row);
-    for (const Difference& difference :
-         comparison_->run(bank_, {offer, before}, offer, {&ids, 1}, those, with_other_changes)) {
-      for (const PrefixGroup some : difference.ids)
-        add_difference(found, difference.recipients, some);
     }
   };
   begin_row();

@@ -101,6 +101,20 @@ class OwnRules : public testing::TestWithParam<Relationship> {
   }
 };
 
+// As at an exchange, they have one policy, and some have a rule about an AS as well.
+void give_one_policy(std::vector<Rules>& rules, Draws& draws, bool only_rejects) {
+  const Rules common = rules.back();
+  for (Rules& its : rules) {
+    Rule own = draws.below(2) == 0 ? *draws.rule() : Rule{.outcome = Outcome::reject};
+    own.conditions.push_back({has_as(1000 + draws.below(60))});
+    its = common;
+    if (draws.below(4) == 0) continue;
+    const std::uint32_t place = draws.below(its.size() + 1);
+    if (!only_rejects || own.outcome == Outcome::reject)
+      its.insert(its.begin() + place, shared(std::move(own)));
+  }
+}
+
 TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
   std::size_t routes = 0;
   // In seed 237, one customer's new tag sorts before a route's own large community, and its old one
@@ -113,19 +127,7 @@ TEST_P(OwnRules, GiveEachWhatItWouldGetAloneThroughReloadsAndAFailure) {
     Draws draws{std::mt19937{seed}, seed > 1000};
     std::vector rules = draws.rules(seed == 1 ? 70 : 20);
     const std::array tables{draws.table(1), draws.table(2)};
-    // As at an exchange, they have one policy, and some have a rule about an AS as well.
-    for (const Rules common = rules.back();
-         Rules & its : std::span{rules}.first(seed > 2000 ? 20 : 0)) {
-      Rule own = draws.below(2) == 0 ? *draws.rule() : Rule{.outcome = Outcome::reject};
-      own.conditions.push_back({has_as(1000 + draws.below(60))});
-      its = common;
-      if (draws.below(4) != 0)
-        its.insert(its.begin() + draws.below(its.size() + 1), shared(std::move(own)));
-      if (seed % 2 == 0)
-        std::erase_if(its, [&](const auto& rule) {
-          return rule->outcome != Outcome::reject && std::ranges::count(common, rule) == 0;
-        });
-    }
+    if (seed > 2000) give_one_policy(rules, draws, seed % 2 == 0);
     WatchedRouter router{rules, GetParam()};
     // Some runs have memory for only a part of the rules' index, and that part changes.
     const auto allow_memory = [&](std::size_t kibibytes) {
