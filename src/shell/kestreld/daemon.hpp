@@ -4,6 +4,7 @@
 
 #include "core/router/router.hpp"
 #include "shell/control/commands.hpp"
+#include "shell/control/commands/filters.hpp"
 #include "shell/control/doctor/doctor.hpp"
 #include "shell/control/socket/server.hpp"
 #include "shell/io/event_loop.hpp"
@@ -14,6 +15,7 @@
 #include "shell/kestreld/heap.hpp"
 #include "shell/kestreld/kernel_link.hpp"
 #include "shell/kestreld/listeners.hpp"
+#include "shell/kestreld/packing.hpp"
 #include "shell/kestreld/reloader.hpp"
 #include "shell/kestreld/tcp_host.hpp"
 #include "shell/monitor/monitors.hpp"
@@ -51,6 +53,8 @@ class Daemon {
   Reloader::Outcome apply(Config config, Reloader::Kind kind);
   [[nodiscard]] std::unique_ptr<control::Server> serve_read_only(const Config& config,
                                                                  std::optional<int> inherited = {});
+  void enforce_filters(const Config& config);
+  void set_packed(bool is_packed);
   void take_turn(Instant latest);
   [[nodiscard]] bool will_restart_gracefully();
   [[nodiscard]] bool drain();
@@ -79,6 +83,8 @@ class Daemon {
                       .addresses_changed = [this] { listeners_.follow_links(); }},
                      handover_};
   BfdLink bfd_{loop_, router_, links_, host_};
+  control::EnforcerSlot enforcer_;
+  Packing packing_{loop_, std::bind_front(&Daemon::set_packed, this)};
   Discovery discovery_{loop_, router_, view_};
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); },
                           [this] { return router_.output().is_applying_roas(); }};
