@@ -5,7 +5,7 @@ The aim was one path, smaller than at e0211dd8. **That was missed.** What makes 
 
 | `core/output` and `core/add_path` | e0211dd8 | before | now |
 | --- | --- | --- | --- |
-| lines, with their READMEs | 11,746 | 14,933 | 14,722 |
+| lines, with their READMEs | 11,746 | 14,933 | 14,737 |
 | named durations (`constexpr Duration`) | 29 | 34 | 34 |
 | indexes of export rules | 1 | 2 | 1 |
 | writers of UPDATEs | 3 | 3 | 1 |
