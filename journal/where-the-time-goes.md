@@ -196,3 +196,46 @@ Bold cells are slower. The chains' cold starts send about 1.2 times the fewest p
 These ran once, on shared cores. Lines of three daemons carried waves with e0211dd8 in each place, and in all three. An `upgrade` from it during a large change ended no session.
 100 daemons with 60,000 prefixes (seed 8201, `--multi-origin 0.3`) kept all five promises through cuts and random faults, with `--bird 0.05` and with 40% of them on e0211dd8.
 **In that mix with e0211dd8, the partition took 3.7 and 1.9 s with the order, against 0.5 s in one run without.** [Ordered repair](ordered-repair.md#beside-routers-that-have-no-part) follows that up.
+
+## 10,000 daemons on packed hosts
+
+Commit 092710af, with ordered repair and [the rules for packed hosts](ten-thousand.md), ran once after e0211dd8 on the same 50 machines, whose memory had been written to before. The mesh has seed 9210, 2,500 members and `--cut carrier,partition`.
+The limits are the study's, from above. The lab's own count of the least work had not finished on every host. No time went to disks, and the kernel's share includes sending and the tunnels.
+
+| event | limit, s | half | 90% | last | target | CPU-s | cores: computing / kernel / idle / stolen | a daemon waits for a core / sleeps | e0211dd8: half, 90%, last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 4 | 93 | 113 | 132 | 45 | 5,147 | 34/36/20/11 | 61/39 | 161, 177, 195 |
+| carrier's cut | 0.6 | 6.0 | 6.5 | 7.5 | 4 | 251 | 27/47/11/15 | 55/45 | 4.0, 6.4, 7.8 |
+| its return | 0.2 | 3.7 | 3.9 | 4.2 | | 84 | 15/24/52/8 | 10/90 | 7.2, 7.6, 8.5 |
+| partition | 1 | over 47 | over 49 | 126 | 12 | 2,354 | 42/37/8/13 | 66/34 | 28, 32, 41 |
+| heal | 0.6 | over 44 | over 46 | 146 | 18 | 1,913 | 42/38/8/13 | 77/23 | 45, 49, 54 |
+
+**Every target is missed, and both commits broke promises 2 and 3.** e0211dd8 reset 5 sessions and suspected 127 links. Most of its cold start was over after 120 s, and false suspicions prolonged it. The median machine is now 19% busy at rest, against 38% and a target of 15%.
+
+**The new partition was worse than the old, and spoiled the rest of the run.** Four machines lost 46 to 54% of their time to the hypervisor in it, where the worst lost 33% in the old run. The lab on the slowest overran its window by 90 s, so it healed its links that late.
+163 sessions were reset and 9 links suspected, nearly all from then on. The run cannot tell whether the daemon also got slower. The loss of a machine, which came next, took 52 s in that state.
+
+The last routers of the cold start, the partition and the heal were all on that machine, with 0.7 to 1.3 times the mean work. They waited for a core for over 100 s. The cut's last router waited 1.9 s for detection, 1.7 s for a hold and 3.7 s for a core.
+
+RERUN
+
+| target | what stands in the way | the measurement |
+| --- | --- | --- |
+| cold start | Processor time. A wave also outlasts its 45 s, and then breaks up | 5,147 CPU-s are 51 s of every core. The tunnels take another 22 to 30% of a busy machine, and the hypervisor 11%. An unbroken wave sent 16,700 messages for each daemon and used 4,292 CPU-s, and this one sent 24,700 |
+| cut | Resting BFD, and small packets | Detection takes 1.9 s. The 251 CPU-s are 2.5 s of every core, for only 950 messages each, and the kernel has 47% |
+| partition, heal | Processor time. The repair outlasts promise 2's deadline, which opens every gate | 2,354 and 1,913 CPU-s, against about 750 and 1,100 that the targets leave. A daemon sends 35,000 messages in the partition, as many as e0211dd8 |
+| rest | One BFD packet a second and the keepalives, through tunnels | Of the 19 points, the tunnels have 10.5, the routing threads 4, the kernel's memory monitor 2.3, BFD's threads 1.8 and the lab 0.8 |
+
+## A member's cut among 2,400 daemons on 100 machines
+
+Commit 55377cc7 ran once, with seed 9161 and loss. These hosts are not packed. Promises 1 to 4 held with no reset, but **17 working links were suspected.** The examples that the lab gave fall in the cold start.
+
+| event | half | 90% | last | cores: computing / kernel / idle / stolen | the last router waited for: detection, a hold, a core |
+| --- | --- | --- | --- | --- | --- |
+| cold start | 10.9 | 11.5 | 12.5 | 26/31/33/11 | 0, 1.7, 10.0 |
+| small member's cut | 1.45 | 1.59 | 1.91 | 10/22/54/13 | 0.94, 0.93, 0.03 |
+| carrier's cut | 1.31 | 1.54 | 2.81 | 13/24/46/18 | 0.95, 1.67, 0.16 |
+| large member's cut | 1.63 | 1.81 | 2.30 | 16/29/43/12 | 0.99, 1.19, 0.10 |
+
+**The target of 1.0 s is missed.** Returns took 1.1 to 1.9 s. No cut waited 2.4 s for a resting link any more, but detection alone takes the whole second.
+That matches the 0.9 s of silence after which a distant link counts as cut. Quick BFD is off at 12 daemons a core, and a member that is cut off cannot be a witness. The holds then take as long again.
