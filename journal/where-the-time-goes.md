@@ -217,7 +217,8 @@ The limits are the study's, from above. The lab's own count of the least work ha
 
 The last routers of the cold start, the partition and the heal were all on that machine, with 0.7 to 1.3 times the mean work. They waited for a core for over 100 s. The cut's last router waited 1.9 s for detection, 1.7 s for a hold and 3.7 s for a core.
 
-RERUN
+Two more runs of 55377cc7, side by side on 100 new machines, were to repeat the partition and the loss of a machine. **They failed too, and say little.** Only 8 of the 100 records were saved, since the folders had grown too large to copy.
+On those hosts the hypervisor took 16%, and the cold starts had not ended when the first fault came after 167 s. They reset 10 sessions. The windows were too short for such machines. **So it is not shown that the 10,000 survive the loss of a machine during a cut.**
 
 | target | what stands in the way | the measurement |
 | --- | --- | --- |
