@@ -78,7 +78,8 @@ It had passed only because the earlier table's entries fell in the same second, 
 The system tests now get 24 cores, with two and a half to each, and two under the sanitizers. That costs about two minutes.
 
 The case "the later ones share their paths" of 1032's test failed once on a saturated machine, 4 s late. The order of its messages was not recorded then. In 336 further runs, with nine to a core, the order never got worse and none was late.
-The scripted reader sleeps after each message, so on a busy host it reads less than its stated rate, and a quarter less would explain it. That is not proved, and the test is unchanged.
+The scripted reader slept after each message, so on a busy host it read less than its stated 16,000 bytes a second. With six tests on one busy core it read 12,600, and the last dead route went in the 14th second of 14.
+It now goes by the clock, and makes up for at most 50 ms. With nine tests on that core it read 15,600 to 16,240, and the last route went in the 10th second. No limit of a test changed.
 
 With six to nine tests to a core, that case, the `control` and `test_what_is_resent_after_the_pause_keeps_no_route_past_the_deadline` failed in both of two runs, beside tests with large tables. Run by themselves on two cores, they passed.
 The last one timed out in its own `send`, before it had checked anything. It needs 128 KiB in its socket, and Linux may not grow the buffer of so slow a sender. That is not proved either.

@@ -14,6 +14,7 @@ from .router import AsPath, Router, ip_version
 from .waiting import PATIENCE, wait_for
 
 BGP_PORT = 179
+CATCH_UP = 0.05  # the most seconds that a slow reader makes up for
 
 
 class Connection:
@@ -96,13 +97,16 @@ class Session:
         self.ended.set()
 
     def _read(self) -> None:
+        due = 0.0
         try:
             while self._speaker.reading.wait() and (
                     received := self.connection.receive(self._speaker.largest_message)):
                 self._record(*received)
-                if self._speaker.bytes_per_second:
-                    size = wire.HEADER_SIZE + len(received[1])
-                    time.sleep(size / self._speaker.bytes_per_second)
+                if rate := self._speaker.bytes_per_second:
+                    # By the clock, since a busy host lengthens every sleep.
+                    now = time.monotonic()
+                    due = max(due, now - CATCH_UP) + (wire.HEADER_SIZE + len(received[1])) / rate
+                    time.sleep(max(due - now, 0))
         except (AssertionError, LookupError) as fault:
             self._speaker.faults.append(fault)
         except (OSError, ValueError):
