@@ -29,13 +29,8 @@ std::size_t EditPlanner::plan(std::span<const Edit> edits) {
                                : role.block > last.block && edits[end].offer == edits[first].offer;
       if (role.catalog != last.catalog || !goes_on) break;
     }
-    if (catalog != nullptr && !catalog->lone_twins.empty()) {
-      catalog->lone_twins.put_in_order(catalog->pages.size());
-      catalog->lone_twins.prefetch(table_.catalogs.role(edits[first].page).block,
-                                   table_.catalogs.role(edits[end - 1].page).block);
-    }
-    if (catalog != nullptr) table_.rows.prefetch(catalog->rest);
     runs.emplace_back(catalog, edits.subspan(first, end - first));
+    if (catalog != nullptr) load_catalog(*catalog, runs.back().second);
   }
   for (const auto& [catalog, run] : runs) {
     if (catalog != nullptr) table_.rows.prefetch_class(table_.rows[catalog->rest]);
@@ -53,6 +48,14 @@ std::size_t EditPlanner::plan(std::span<const Edit> edits) {
   load_rows();
   effort::spend(steps_.size() + 3 * twin_count_ + loading_.size());
   return end;
+}
+
+inline void EditPlanner::load_catalog(Catalog& catalog, std::span<const Edit> edits) const {
+  table_.rows.prefetch(catalog.rest);
+  if (catalog.lone_twins.empty()) return;
+  catalog.lone_twins.put_in_order(catalog.pages.size());
+  for (const Edit& edit : edits)
+    catalog.lone_twins.prefetch(table_.catalogs.role(edit.page).block, edit.places);
 }
 
 // Twins go first. What is left is then mostly the catalog's rest, which needs no look at its pages.
@@ -83,8 +86,12 @@ void EditPlanner::plan(Catalog& catalog, std::span<const Edit> edits) {
     count += count_bits(ids.prefixes);
   }
   // The rest of a catalog that filters have divided is small, and seldom among the entries.
-  if (4 * count > catalog.size - twins.count() && count >= table_.rows.size_of(catalog.rest))
-    steps_[first].rest_in = static_cast<std::uint16_t>(steps_.size() - first);
+  if (4 * count <= catalog.size - twins.count() || count < table_.rows.size_of(catalog.rest))
+    return;
+  steps_[first].rest_in = static_cast<std::uint16_t>(steps_.size() - first);
+  if (count + lone.all().size() == catalog.size)
+    steps_[first].others = static_cast<std::uint16_t>(count);
+  table_.offers.prefetch(table_.rows[catalog.rest].installed);
 }
 
 void EditPlanner::add_twins(const Catalog& catalog, const EntrySet& entries, OfferId offer) {
@@ -125,10 +132,24 @@ void EditPlanner::add_step_for_alias(PrefixId alias, OfferId offer) {
   }
 }
 
+inline RowId EditPlanner::rest_of(const Step& step) const {
+  return table_.catalogs[table_.catalogs.role(step.ids.page).catalog].rest;
+}
+
+// The rest has no lone twin, so if it is as large as all the others, it is just those.
+inline bool EditPlanner::is_whole_rest(const Step& first) const {
+  return first.others != 0 && rest_of(first) != no_row &&
+         first.others == table_.rows.size_of(rest_of(first));
+}
+
 RowId EditPlanner::take_rest(Step& first) {
   const std::span steps{&first, first.rest_in};
-  const RowId rest = table_.catalogs[table_.catalogs.role(steps.front().ids.page).catalog].rest;
+  const RowId rest = rest_of(first);
   if (rest == no_row) return no_row;
+  if (is_whole_rest(first)) {
+    for (Step& step : steps) step.ids.prefixes = 0;
+    return rest;
+  }
   PrefixGroup room;
   std::array<PrefixMask, most_blocks> taken{};
   std::size_t at = 0;
@@ -158,7 +179,7 @@ void EditPlanner::load_rows() {
   to_look_up_.clear();
   loading_.clear();
   for (std::size_t at = 0; at < steps_.size(); at += std::max<std::size_t>(1, steps_[at].rest_in)) {
-    if (steps_[at].ids.prefixes != 0)
+    if (steps_[at].ids.prefixes != 0 && !is_whole_rest(steps_[at]))
       rows.prefetch_page(to_look_up_.emplace_back(steps_[at].ids).page);
   }
   for (const PrefixGroup ids : to_look_up_) rows.page(ids.page).prefetch(lowest_bit(ids.prefixes));

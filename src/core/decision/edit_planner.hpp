@@ -18,6 +18,7 @@ class EditPlanner {
     PrefixGroup ids;
     OfferId offer = OfferId::none;
     std::uint16_t rest_in = 0;  // so many steps from this one on may have all of a catalog's rest
+    std::uint16_t others = 0;   // their prefixes, if those are all the catalog's but its twins
     std::uint16_t twins = 0;    // so many of those come before it
   };
   struct TwinStep {
@@ -35,10 +36,13 @@ class EditPlanner {
   RowId take_rest(Step& first);
 
  private:
+  void load_catalog(Catalog& catalog, std::span<const Edit> edits) const;
   void add_twins(const Catalog& catalog, const EntrySet& entries, OfferId offer);
   void plan(Catalog& catalog, std::span<const Edit> edits);
   void add_step_for_alias(PrefixId alias, OfferId offer);
   OfferId named_at(OfferId offer, Twins::Home home, PrefixId alias);
+  [[nodiscard]] RowId rest_of(const Step& step) const;
+  [[nodiscard]] bool is_whole_rest(const Step& first) const;
   void load_rows();
 
   Table& table_;

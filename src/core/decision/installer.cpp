@@ -10,7 +10,7 @@ namespace {
 
 // Enough for the waits for memory to overlap, and few enough to stay in the cache.
 constexpr std::size_t rows_in_a_batch = 128;
-constexpr std::size_t twins_ahead = 12;
+constexpr std::size_t twins_ahead = 24;
 constexpr std::size_t most_lone_rows = 16;
 
 }  // namespace
@@ -47,7 +47,9 @@ inline void Installer::put_twins(Slot source, std::size_t first, std::size_t cou
   for (std::size_t at = 0; first == 0 && at < twins_ahead; ++at) table_.rows.prefetch(row_at(at));
   for (std::size_t at = first; at < first + count; ++at) {
     table_.rows.prefetch(row_at(at + twins_ahead));
-    table_.rows[row_at(at + twins_ahead / 4)].prefetch_offers();
+    const Row& soon = table_.rows[row_at(at + twins_ahead / 3)];
+    soon.prefetch_offers();
+    table_.offers.prefetch(soon.installed);
     put(source, twins[at].row, twins[at].offer);
   }
 }

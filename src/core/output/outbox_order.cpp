@@ -110,6 +110,7 @@ Instant Outbox::watch_stopped_answers(Instant now) {
 // An unrelated route waits for no wave, but must not take them past their prefix limits either.
 // The `recipients` had no room for a lone one. For longer runs of them, no room is counted.
 void Outbox::pass_withdrawals(SlotMask recipients) {
+  if (stopped_.losers == 0 && !stopped_.adding.empty()) stopped_.adding = {};
   if (!stopped_.adding.empty()) {
     std::exchange(stopped_.adding, {}).for_each([&](RowId row) {
       recipients |= holdings_[row].owed & ~holdings_[row].holders;

@@ -8,7 +8,7 @@ namespace {
 // A few milliseconds. A record of seven bytes may stand for thousands of rows.
 constexpr effort::Steps effort_in_a_step = 400'000;
 constexpr effort::Steps steps_for_a_record = 40;  // before its routes are stored
-constexpr std::size_t records_in_a_batch = 16;
+constexpr std::size_t records_in_a_batch = 32;
 
 }  // namespace
 
@@ -38,16 +38,18 @@ CatalogReader::Outcome CatalogReader::read(Bytes message) {
 // Most records are short, and nearly all their cost is waiting for memory. So the waits overlap.
 CatalogReader::Outcome CatalogReader::take(std::span<const Record> records) {
   effort::spend(steps_for_a_record * records.size());
-  boost::container::static_vector<const Catalog*, records_in_a_batch> catalogs;
+  const Catalogs& catalogs = rib.table().catalogs;
+  boost::container::static_vector<CatalogId, records_in_a_batch> ids;
   for (const Record& record : records) {
     rib.catalog_importer().prefetch_path(source, record.path);
     if (record.kind != RecordKind::announce && record.kind != RecordKind::withdraw) continue;
     const CatalogId id = rib.fetcher().catalog_of(source, record.number);
-    if (id != no_catalog) prefetch_bytes(catalogs.emplace_back(&rib.table().catalogs[id]), 96);
+    if (id != no_catalog) catalogs.prefetch(ids.emplace_back(id));
   }
-  for (const Catalog* catalog : catalogs) {
-    prefetch_bytes(catalog->pages.data(), std::span{catalog->pages}.size_bytes());
-    catalog->lone_twins.prefetch_blocks();
+  for (const CatalogId id : ids) prefetch_bytes(&catalogs[id], 96);
+  for (const CatalogId id : ids) {
+    prefetch_bytes(catalogs[id].pages.data(), std::span{catalogs[id].pages}.size_bytes());
+    catalogs[id].lone_twins.prefetch_blocks();
   }
   for (const Record& record : records) {
     if (Outcome outcome = take(record); !outcome) return outcome;
@@ -120,7 +122,8 @@ CatalogReader::Outcome CatalogReader::take_routes(const Record& record) {
   const CatalogId id = rib.fetcher().catalog_of(source, record.number);
   if (id == no_catalog) return malformed_catalogs("a number is used before our HAVE");
   const Catalog& catalog = rib.table().catalogs[id];
-  const Edition* edition = rib.fetcher().edition_of(source, record.number);
+  const Edition* edition =
+      catalog.has_had_editions ? rib.fetcher().edition_of(source, record.number) : nullptr;
   const ImportProfile& profile = rib.import_profile(source);
   CatalogImporter& importer = rib.catalog_importer();
   const auto route = importer.route_of(profile, record, catalog.family);

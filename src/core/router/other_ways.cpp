@@ -75,18 +75,25 @@ bool is_all_sent_elsewhere(const Table& table, Slot provider, std::size_t sent,
     });
   };
   std::size_t checks = 0;
+  const auto have_aggregates = [&](PrefixGroup ids) {
+    // NOLINTNEXTLINE(readability-use-anyofallof): SetBits is no standard range
+    for (const unsigned place : SetBits{ids.prefixes}) {
+      if (++checks > most_checks_for_other_ways ||
+          !has_aggregate_that(table, prefix_id(ids.page, place), is_sent_elsewhere))
+        return false;
+    }
+    return true;
+  };
   std::size_t found = 0;
   for (RowId row = 0; row < table.rows.end() && found < sent; ++row) {
     if (table.rows.size_of(row) == 0) continue;
     PrefixGroup room;
-    for (const PrefixGroup group : table.rows.members(row, room)) {
-      for (const unsigned place : SetBits{group.prefixes}) {
-        const PrefixId id = prefix_id(group.page, place);
-        if (!table.output->is_advertised(row, id, provider)) continue;
-        ++found;
-        if (!is_sent_elsewhere(id) && (++checks > most_checks_for_other_ways ||
-                                       !has_aggregate_that(table, id, is_sent_elsewhere)))
-          return false;
+    for (PrefixGroup left : table.rows.members(row, room)) {
+      for (PrefixGroup alike; left.prefixes != 0; left.prefixes &= ~alike.prefixes) {
+        table.output->narrow(alike = left);
+        if (!table.output->is_advertised(row, first_of(alike), provider)) continue;
+        found += count_bits(alike.prefixes);
+        if (!is_sent_elsewhere(first_of(alike)) && !have_aggregates(alike)) return false;
       }
     }
   }

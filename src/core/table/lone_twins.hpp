@@ -45,9 +45,10 @@ class LoneTwins {
   void prefetch_blocks() const {
     if (!blocks_.empty()) prefetch_bytes(blocks_.data(), std::span{blocks_}.size_bytes());
   }
-  void prefetch(unsigned first_block, unsigned last_block) const {
-    const LoneTwin* first = find(first_block, 0);
-    prefetch_bytes(first, (find(last_block, block_size - 1) - first + 1) * sizeof(LoneTwin));
+  // The first and the last of those at these places, which is mostly all.
+  void prefetch(unsigned block, PrefixMask places) const {
+    prefetch_line(find(block, lowest_bit(places | bit(block_size - 1))));
+    prefetch_line(find(block, std::bit_width(places >> 1)));
   }
 
  private:

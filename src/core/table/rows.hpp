@@ -132,7 +132,7 @@ class Rows {
     if (id < homes_.size()) prefetch_line(&homes_[id]);
   }
   // For such a row, the alias by which its installed route is named, if any.
-  [[nodiscard]] std::optional<PrefixId> known_place(RowId id) const {
+  [[nodiscard, gnu::always_inline]] std::optional<PrefixId> known_place(RowId id) const {
     const unsigned number = home_of(rows_[id].installed);
     if (number == 0 || !kept_apart_.has(id)) return std::nullopt;
     if (homes_[id].number != number) homes_[id] = {twins_.home(rows_[id].first(), number), number};
