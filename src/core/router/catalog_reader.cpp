@@ -8,7 +8,7 @@ namespace {
 // A few milliseconds. A record of seven bytes may stand for thousands of rows.
 constexpr effort::Steps effort_in_a_step = 400'000;
 constexpr effort::Steps steps_for_a_record = 40;  // before its routes are stored
-constexpr std::size_t records_in_a_batch = 32;
+constexpr std::size_t records_in_a_batch = 16;
 
 }  // namespace
 
