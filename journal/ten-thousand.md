@@ -69,3 +69,9 @@ Two smaller changes were not measured apart. A daemon at rest reads its control 
 The routing threads' share of a resting machine was 7% before both, and 4.6% in a slice after.
 
 **Not tried:** keeping names behind the gates, and fetching a catalog from the same host where it can be had there. Both aim at the tunnels' share of the cold start.
+
+## Is the new partition slower?
+
+5. The one full run had a partition of 126 s against e0211dd8's 41 s, while four machines lost half their time to the hypervisor. Is the new daemon slower, does it suffer more from a slow machine, or was it only the machines?
+   Three slices of ten machines run both commits in turn. Each run has one partition on healthy machines, and one while a real-time process takes 40% of one machine's cores.
+6. Why are sessions reset, and do the 10,000 survive the loss of a machine during a cut if the lab's windows are long enough? That takes one run on 50 machines.
