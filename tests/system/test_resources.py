@@ -12,9 +12,10 @@ from pathlib import Path
 import pytest
 
 from harness import tables, wire
-from harness.control_groups import in_a_control_group, in_a_version_1_group
+from harness.control_groups import TOP, in_a_control_group, in_a_version_1_group
 from harness.kestrel import Kestrel
 from harness.long_line import LongLine
+from harness.metrics import fetch
 from harness.network import Network, small_pages
 from harness.paths import REPOSITORY, SANITIZED
 from harness.peers import Bird
@@ -177,6 +178,21 @@ def test_at_a_memory_limit_the_neighbor_that_brought_too_much_is_closed(network:
     wait_equal(lambda: kestrel.paths("route", tables.prefix(199_999)),
                {tables.prefix(199_999): (healthy.asn, 299_980, 2)})
     kestrel.assert_never_reset(healthy)
+
+
+def test_an_idle_daemon_knows_of_a_lower_limit_after_a_second(network: Network) -> None:
+    """A table that came next could fill the group in less time than that."""
+    kestrel = Kestrel(network)
+    kestrel.more_config = '[metrics]\nlisten = "127.0.0.1:9179"\n'
+    kestrel.start(in_a_control_group("max"))
+    lower = 512 * MIB
+
+    Path(f"/proc/{kestrel.process.pid}/root{TOP}/memory.max").write_text(str(lower))
+    time.sleep(1)
+    kestrel.summary()  # wakes it
+
+    metrics = dict(line.rsplit(maxsplit=1) for line in fetch(kestrel.host, 9179)[1].splitlines())
+    assert float(metrics["kestrel_memory_limit_bytes"]) == lower
 
 
 @unless_sanitized

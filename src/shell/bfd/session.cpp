@@ -182,6 +182,13 @@ Heartbeat Session::heartbeat() const {
   return receive_interval() == slow_interval ? Heartbeat::missed_at_rest : Heartbeat::missed;
 }
 
+bool Session::has_usual_times() const {
+  const Microseconds theirs = remote_.required_receive;
+  return wanted_timing_.misses_for_alarm == 1 &&
+         (theirs == wanted_timing_.interval || theirs == quick_bfd_interval ||
+          theirs == required_at_rest);
+}
+
 bool Session::is_too_slow() const {
   return receive_interval() > std::max<Microseconds>(slow_interval, timing_.interval);
 }

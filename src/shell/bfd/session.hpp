@@ -64,6 +64,8 @@ class Session {
   [[nodiscard]] bool is_coming_up() const {
     return state_ == State::up && remote_.state != State::up;
   }
+  // No operator has asked for a pace, at either end.
+  [[nodiscard]] bool has_usual_times() const;
   [[nodiscard]] Heartbeat heartbeat() const;
   // As of the last packet that found the session up.
   [[nodiscard]] BfdTimes times() const { return times_; }

@@ -299,7 +299,8 @@ std::uint32_t Speaker::discriminator_for(const Peer& peer) {
 
 void Speaker::transmit(Entry& entry, Instant now) {
   if (!entry.is_running()) return;
-  entry.session.set_resting((is_resting_ || entry.peer.always_rests) && entry.peer.is_optional);
+  const bool rests_anyway = entry.peer.always_rests && entry.session.has_usual_times();
+  entry.session.set_resting((is_resting_ || rests_anyway) && entry.peer.is_optional);
   entry.session.allow_quick(has_time_to_spare_ && entry.peer.may_be_quick);
   while (std::optional<Packet> packet = entry.session.poll_transmit(now)) {
     entry.gauge.stamp(*packet, now);

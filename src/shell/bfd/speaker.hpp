@@ -33,7 +33,7 @@ struct Peer {
   // Nobody asked for it. It is silent unless its BGP session is up, and yields its ports to others.
   bool is_optional = false;
   bool may_be_quick = false;  // see Session::allow_quick()
-  bool always_rests = false;  // if it is optional
+  bool always_rests = false;  // if it is optional, and has the usual times
   // The neighbor would end BGP if we stopped, so it keeps its own packets beside another daemon.
   bool must_stay = false;
   // How long its packets go unanswered while BGP is not up, so that BGP comes up first if it can.

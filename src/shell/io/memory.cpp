@@ -63,11 +63,6 @@ std::int64_t resource_limit(__rlimit_resource resource) {
   return static_cast<std::int64_t>(std::min<rlim_t>(limit.rlim_cur, unlimited));
 }
 
-void read_resource_limits() {
-  most_address_space = resource_limit(RLIMIT_AS);
-  most_data = resource_limit(RLIMIT_DATA);
-}
-
 // The machine's memory, or the limit of our control group, of version 2 or 1. Above
 // memory.high the kernel stalls the whole process, which costs every session.
 std::int64_t physical_limit() {
@@ -141,23 +136,19 @@ MemoryUse memory_use() {
 }
 
 void read_memory_limits() {
-  read_resource_limits();
-  most_resident = physical_limit();
-}
-
-void refresh_memory_limits() {
+  most_address_space = resource_limit(RLIMIT_AS);
+  most_data = resource_limit(RLIMIT_DATA);
+  // That takes a dozen files, so a process far below the limit looks less often unless it grows.
   constexpr std::size_t growth_that_counts = 4 << 20;
   static Instant next_reading;
   static std::size_t resident_then = 0;
   const std::size_t resident = memory_use().resident;
   if (Clock::now() < next_reading && resident < resident_then + growth_that_counts &&
-      std::cmp_less(resident, most_resident / 16)) {
-    read_resource_limits();
+      std::cmp_less(resident, most_resident / 16))
     return;
-  }
   next_reading = Clock::now() + Seconds{10};
   resident_then = resident;
-  read_memory_limits();
+  most_resident = physical_limit();
 }
 
 std::int64_t memory_limit() {

@@ -27,9 +27,6 @@ MemoryUse memory_use();
 std::size_t spare_heap_bytes();
 // Reads RLIMIT_AS, RLIMIT_DATA, the machine's memory and the control group's limit again.
 void read_memory_limits();
-// The same, for one thread that calls often. A control group has a dozen files, so they are read
-// only every 10 s while the process is far below its limit and does not grow.
-void refresh_memory_limits();
 // Whether memory counts against a limit even while it is unused.
 bool is_reserving_limited();
 // The tightest of them.

@@ -46,7 +46,7 @@ std::size_t spare_heap_for_pieces(std::size_t bytes_in_a_piece) {
 }
 
 void follow_memory_limits() {
-  refresh_memory_limits();
+  read_memory_limits();
   pthread_attr_t defaults;
   pthread_getattr_default_np(&defaults);
   std::size_t usual = 0;

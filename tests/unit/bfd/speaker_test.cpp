@@ -530,6 +530,25 @@ TEST_F(DefaultSpeakers, OneSessionCanRestByItself) {
   EXPECT_EQ(east.alarms + west.alarms, 0);
 }
 
+TEST_F(DefaultSpeakers, ALastingRestSparesOurOperatorsTimes) {
+  to_west.always_rests = true;
+  to_west.timing = to_east.timing = {.interval = 50ms, .misses_for_alarm = 3};
+  east.speaker.configure({to_west}, now);
+  west.speaker.configure({to_east}, now);
+  EXPECT_THAT(packets_in_ten_seconds(), testing::Pair(Ge(200), Ge(200)));
+}
+
+TEST_F(DefaultSpeakers, ALastingRestEndsWhenTheNeighborAsksForBfd) {
+  to_west.always_rests = true;
+  east.speaker.configure({to_west}, now);
+  run(3s);
+  to_east.is_optional = false;
+  to_east.timing = {};
+  west.speaker.configure({to_east}, now);
+  EXPECT_THAT(packets_in_ten_seconds(), testing::Pair(Ge(33), Ge(33)));
+  EXPECT_EQ(east.alarms + west.alarms, 0);
+}
+
 TEST_F(DefaultSpeakers, APacketThatIsMissedAtRestIsToldApart) {
   east.speaker.set_resting(true);
   run(3s);
