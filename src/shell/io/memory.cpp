@@ -18,7 +18,6 @@
 #include <utility>
 
 #include "core/base/file_descriptor.hpp"
-#include "core/base/time.hpp"
 #include "shell/io/control_group.hpp"
 #include "shell/io/last_reserve.hpp"
 
@@ -138,16 +137,6 @@ MemoryUse memory_use() {
 void read_memory_limits() {
   most_address_space = resource_limit(RLIMIT_AS);
   most_data = resource_limit(RLIMIT_DATA);
-  // That takes a dozen files, so a process far below the limit looks less often unless it grows.
-  constexpr std::size_t growth_that_counts = 4 << 20;
-  static Instant next_reading;
-  static std::size_t resident_then = 0;
-  const std::size_t resident = memory_use().resident;
-  if (Clock::now() < next_reading && resident < resident_then + growth_that_counts &&
-      std::cmp_less(resident, most_resident / 16))
-    return;
-  next_reading = Clock::now() + Seconds{10};
-  resident_then = resident;
   most_resident = physical_limit();
 }
 
