@@ -10,6 +10,7 @@
 #include "shell/io/secret_seed.hpp"
 #include "shell/netlink/messages.hpp"
 #include "shell/netlink/name_tag.hpp"
+#include "shell/netlink/vrf.hpp"
 
 namespace kestrel {
 namespace {
@@ -147,7 +148,7 @@ void KernelLink::configure(const Config& config, const kernel::RouteProtocols& e
     };
   };
   watcher_ = std::make_unique<kernel::Watcher>(
-      loop_, view_, needs_routes ? std::optional{config.fib.value_or(FibConfig{})} : std::nullopt,
+      loop_, view_, needs_routes ? std::optional{kernel::fib_for_reading(config)} : std::nullopt,
       writer_.get(),
       kernel::Watcher::Events{
           .carrier_lost = [this](unsigned interface) { carrier_lost(interface); },

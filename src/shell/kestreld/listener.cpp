@@ -61,9 +61,16 @@ void demand(int socket, const Prefix& callers, const ListenerLayout::Secret& sec
   }
 }
 
-void stop_demanding(int socket, const Prefix& callers, const ListenerLayout::Secret& secret) {
-  if (!secret.password.empty()) set_password(socket, callers, {});
-  for (const TcpKey& key : secret.keys) tcp_ao::remove_from_listener(socket, callers, key);
+// Passwords go last, since nothing later can tell that a call came without one. Keys go first, since
+// Linux removes them quickly only while it listens, and TcpHost::adopt() checks for them.
+void stop_listening(int socket, const ListenerLayout::Secrets& secrets) {
+  for (const auto& [callers, secret] : secrets) {
+    for (const TcpKey& key : secret.keys) tcp_ao::remove_from_listener(socket, callers, key);
+  }
+  shutdown(socket, SHUT_RD);  // which clears the segment size
+  for (const auto& [callers, secret] : secrets) {
+    if (!secret.password.empty()) set_password(socket, callers, {});
+  }
 }
 
 }  // namespace
@@ -85,9 +92,7 @@ void Listener::change_to(const ListenerLayout& layout) {
   const int first = sockets_.front().descriptor();
   const ListenerLayout::Socket& terms = layout.sockets.front();
   checked(listen(first, SOMAXCONN), "listen");  // a failed change may have left it closed
-  for (const auto& [callers, secret] : std::exchange(first_secrets_, terms.secrets))
-    stop_demanding(first, callers, secret);
-  shutdown(first, SHUT_RD);  // which clears the segment size
+  stop_listening(first, std::exchange(first_secrets_, terms.secrets));
   for (const auto& [callers, secret] : terms.secrets) demand(first, callers, secret);
   set_segment_size(first, terms.segment_size);
   checked(listen(first, SOMAXCONN), "listen");

@@ -41,6 +41,12 @@ std::optional<std::uint32_t> table_in_own_vrf(const OtherRoute& route, const Fib
   return route.is_local || is_broadcast ? local_table : route.table;
 }
 
+FibConfig fib_for_reading(const Config& config) {
+  if (config.fib || own_vrf() == 0) return config.fib.value_or(FibConfig{});
+  Netlink netlink;
+  return {.table = vrf_table_of(list_links(netlink), own_vrf())};
+}
+
 void check_table_of_own_vrf(const FibConfig& fib) {
   if (own_vrf() == 0) return;
   Netlink netlink;

@@ -1,7 +1,9 @@
 """TCP MD5 keys: from a file, and as many as an exchange has."""
 
+import contextlib
 import os
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -69,3 +71,25 @@ def test_a_password_file_is_read_again_by_a_reload(network: Network) -> None:
     far.reload()
     wait_equal(lambda: near.neighbor(far)["established_count"], 2)
     assert "secret" not in plan + near.log() + near.ctl("show", "neighbor", far.address)
+
+
+def test_no_unsigned_call_is_answered_during_a_reload(network: Network) -> None:
+    server, caller = Kestrel(network), Kestrel(network, 64501)
+    server.add_neighbor(caller, "peer", password="secret", passive=True)
+    server.neighbors += [{"address": f"10.1.0.{index}", "asn": 64502, "relationship": "peer",
+                          "password": "secret", "passive": True} for index in range(1, 128)]
+    server.start()
+
+    def change_another_password() -> None:
+        for number in range(20):
+            server.neighbors[-1]["password"] = f"secret{number}"
+            server.reload()
+
+    with ThreadPoolExecutor() as pool:
+        reloads = pool.submit(change_another_password)
+        while not reloads.done():
+            with caller.host.entered(), socket.socket() as call, contextlib.suppress(OSError):
+                call.setblocking(False)
+                call.connect_ex((server.address, BGP_PORT))  # a veth answers within this call
+                assert not call.getpeername()
+        reloads.result()

@@ -212,6 +212,20 @@ def test_a_vrf_knows_nothing_of_the_rest_of_the_host(network: Network) -> None:
     wait_for(lambda: "198.19.0.0/24" not in own_prefixes(router), "the link to leave")
 
 
+def test_a_vrf_without_a_fib_announces_only_its_own_static_routes(network: Network) -> None:
+    router = Site(network, veth, in_vrf=True).router
+    router.host.ip("route add blackhole 198.18.0.0/24", "route add blackhole 198.19.0.0/24 vrf red")
+    router.more_config = ""
+    router.start(IN_RED)
+    router.more_config = CONNECTED.replace("connected", "static")
+    router.write_config()
+    assert "1 gained" in router.attempt("plan").stdout
+    router.reload()
+    wait_equal(lambda: own_prefixes(router), {"198.19.0.0/24"})
+    router.host.ip("route add blackhole 198.18.1.0/24", "route add blackhole 198.19.1.0/24 vrf red")
+    wait_equal(lambda: own_prefixes(router), {"198.19.0.0/24", "198.19.1.0/24"})
+
+
 def test_the_rest_of_the_host_knows_nothing_of_a_vrf(network: Network) -> None:
     site = Site(network, veth)
     site.router.host.ip("link add management up type vrf table 20",

@@ -6,6 +6,7 @@
 #include "shell/config_file/load.hpp"
 #include "shell/control/answer.hpp"
 #include "shell/io/memory.hpp"
+#include "shell/netlink/vrf.hpp"
 #include "shell/netlink/watcher.hpp"
 
 namespace kestrel::control {
@@ -58,7 +59,7 @@ void compare_origination(const Config& running, Candidate& candidate) {
   live.set_host_routes(std::exchange(candidate.host.routes, {}));
   while (live.has_changes()) live.take_change();
   if (!config.originations.empty())
-    candidate.host = host_routes(config, kernel::list_host(config.fib.value_or(FibConfig{})));
+    candidate.host = host_routes(config, kernel::list_host(kernel::fib_for_reading(config)));
   live.set_host_routes(candidate.host.routes);
   std::vector<Prefix> changed;
   for (const Origination& table : config.originations) {
