@@ -61,8 +61,8 @@ void demand(int socket, const Prefix& callers, const ListenerLayout::Secret& sec
   }
 }
 
-// Passwords go last, since nothing later can tell that a call came without one. Keys go first, since
-// Linux removes them quickly only while it listens, and TcpHost::adopt() checks for them.
+// Passwords go last, since nothing later can tell that a call came without one. Keys go first,
+// since Linux removes them quickly only while it listens, and TcpHost::adopt() checks for them.
 void stop_listening(int socket, const ListenerLayout::Secrets& secrets) {
   for (const auto& [callers, secret] : secrets) {
     for (const TcpKey& key : secret.keys) tcp_ao::remove_from_listener(socket, callers, key);

@@ -4,15 +4,16 @@ import signal
 import socket
 
 import pytest
-from test_tcp_ao import assert_signed, counter, pair, start
 
 from harness.kestrel import Kestrel
 from harness.keys import chain, roll
 from harness.network import Network
+from harness.signed_pair import assert_signed, counter, pair, start
 from harness.speaker import BGP_PORT
 from harness.waiting import wait_equal, wait_for
 
 KEYS = {"keys": "ring"}
+UNSIGNED: dict[str, str] = {}
 PASSWORD = {"password": "hunter"}
 
 
@@ -35,7 +36,7 @@ def test_from_each_way_of_signing_to_keys_and_back(network: Network, is_range: b
         far.neighbors[0]["range"] = "10.0.0.0/24"
         del far.neighbors[0]["address"]
     start(near, far)
-    for way in ({}, KEYS, PASSWORD, KEYS):
+    for way in (UNSIGNED, KEYS, PASSWORD, KEYS):
         sign(far, way)
         far.reload()
         far.wait_settled()
@@ -44,7 +45,7 @@ def test_from_each_way_of_signing_to_keys_and_back(network: Network, is_range: b
         near.reload()
         wait_equal(lambda: sessions(far), [1 if way == KEYS else None])
     for kestrel in (near, far):
-        sign(kestrel, {})
+        sign(kestrel, UNSIGNED)
         kestrel.reload("--confirm", "3600")
     wait_equal(lambda: sessions(far), [None])
     far.ctl("upgrade")
@@ -56,17 +57,17 @@ def test_from_each_way_of_signing_to_keys_and_back(network: Network, is_range: b
 
 def test_a_call_from_before_the_keys_goes_no_further(network: Network) -> None:
     near, far = pair(network)
-    sign(far, {})
+    sign(far, UNSIGNED)
     far.start()
     sign(far, KEYS)
     far.write_config()
     far.process.send_signal(signal.SIGSTOP)
     far.process.send_signal(signal.SIGHUP)
-    with near.host.entered(), socket.create_connection((far.address, BGP_PORT), 60) as call:
+    with near.host.entered(), socket.create_connection((far.address, BGP_PORT), 60):
         far.process.send_signal(signal.SIGCONT)
-        wait_for(lambda: far.summary()["last_reload_ns"], "the reload")
-        wait_for(lambda: far.neighbor(near)["state"] in ("idle", "active"), "the call to end")
-        call.close()
+        wait_equal(lambda: far.summary()["last_reload_ns"] is None, False)
+        far.wait_settled()
+        assert far.neighbor(near)["state"] in ("idle", "active")
     near.start()
     assert_signed(near, far, 1)
 

@@ -2,13 +2,12 @@
 
 import re
 
-from test_kinds_of_link import Site, veth
-
 from harness.kernel import kernel_routes
 from harness.keys import chain
 from harness.network import Network
 from harness.paths import BUILD, REPOSITORY
-from harness.waiting import wait_for
+from harness.vrf_site import Site, veth
+from harness.waiting import wait_equal, wait_for
 
 NET_BIND_SERVICE_ADMIN_AND_RAW = "0000000000003400"
 # It has an /etc of its own, and no unit but ours.
@@ -67,8 +66,7 @@ def test_the_service_runs_in_a_vrf_with_its_usual_rights(network: Network) -> No
         assert "Uid:\t987\t" in status
         inside(f"kill -KILL {first}")
         wait_for(lambda: daemon() not in (first, "0"), "a new daemon")
-        wait_for(lambda: site.first.query("show", "neighbors")[0]["established_count"] == 2,
-                 "a new session")
+        wait_equal(lambda: site.first.query("show", "neighbors")[0]["established_count"], 2)
         site.wait_for_answers_of("first")
         inside("systemctl stop kestrel")
         assert not kernel_routes(host)

@@ -1,6 +1,5 @@
 """TCP-AO against BIRD and against Kestrel."""
 
-import itertools
 import re
 import socket
 
@@ -9,46 +8,14 @@ import pytest
 from harness.cable import Cable
 from harness.kestrel import Kestrel
 from harness.keys import chain, roll, secret_of
-from harness.network import Host, Network
+from harness.network import Network
 from harness.peers.bird import Bird
+from harness.signed_pair import NUMBERS, assert_signed, counter, pair, start
 from harness.speaker import BGP_PORT
 from harness.waiting import wait_equal, wait_for
 
 BIRDS_NAMES = {"hmac-sha256": "hmac sha256", "hmac-sha1": "hmac sha1",
                "aes-128-cmac": "cmac aes128"}
-NUMBERS = itertools.count()
-
-
-def counter(host: Host, name: str) -> int:
-    return int(host.run("nstat", "-asz", f"TcpExtTCPAO{name}").split()[-2])
-
-
-def pair(network: Network, version: int = 4, **keys: object) -> tuple[Kestrel, Kestrel]:
-    """Both have key 1, and the first one calls."""
-    near, far = Kestrel(network), Kestrel(network, 64501)
-    near.add_neighbor(far, "peer", keys="ring", address=far.host.address(version), **keys)
-    far.add_neighbor(near, "peer", keys="ring", address=near.host.address(version), passive=True,
-                     **keys)
-    for kestrel in (near, far):
-        kestrel.more_config = chain(kestrel, 1)
-    return near, far
-
-
-def start(near: Kestrel, far: Kestrel) -> None:
-    far.start()
-    near.start()
-    assert_signed(near, far, 1)
-
-
-def assert_signed(near: Kestrel, far: Kestrel, key_id: int, sessions: int = 1) -> None:
-    """Routes pass both ways, under that key."""
-    for sender, receiver in ((near, far), (far, near)):
-        prefix = f"198.51.{next(NUMBERS) % 256}.0/24"
-        sender.ctl("announce", prefix)
-        wait_for(lambda: prefix in receiver.routes(), "the route")
-    for kestrel in (near, far):
-        wait_equal(lambda: [(each["key"], each["established_count"])
-                            for each in kestrel.query("show", "neighbors")], [(key_id, sessions)])
 
 
 def roll_over(near: Kestrel, far: Kestrel, old: int, new: int) -> None:
