@@ -108,6 +108,7 @@ std::optional<std::string> obstacle(const Router& router) {
     return "a lost session's routes are being withdrawn";
   if (router.is_recovering()) return "a graceful restart is under way";
   if (router.rib().is_busy()) return "the table is being revised";
+  if (router.rib().has_waiting_input()) return "many full tables are arriving";
   if (router.conditional_routes().is_about_to_change()) return "a conditional route is changing";
   if (router.output().has_resends()) return "a neighbor is about to be sent the table";
   return std::nullopt;
@@ -140,6 +141,7 @@ void save(Router& router, Saver& state) {
   save_received_routes(router, state);
   save_hiding(router, state);
   save_our_numbers(router, state);
+  save_flow_rules(router, state);
   save_path_lists(router, state);
   save_sent_routes(router, state);
   router.rib().housekeeper().carry(state);
@@ -161,6 +163,7 @@ std::vector<std::string> load(Router& router, Loader& state, Instant now,
   finish_table(router, now);
   load_conditional_routes(router, state, now);
   load_our_numbers(loading);
+  load_flow_rules(loading);
   load_path_lists(loading);
   std::vector<std::string> differing = load_sent_routes(loading);
   router.rib().housekeeper().carry(state);

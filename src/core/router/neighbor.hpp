@@ -45,6 +45,7 @@ struct LimitUse {
 };
 
 class Neighbor;
+class FlowRouter;
 class ReceivedPaths;
 
 using Slots = boost::container::small_vector<Slot, 4>;
@@ -97,6 +98,7 @@ struct RouterParts {
   Instant remembered_until = Instant::min();
   // A further one for that neighbor, for as long as it exists. Nothing if there are no more.
   std::function<std::optional<Slot>(Neighbor&)> lend_slot{};
+  std::shared_ptr<FlowRouter> flows{};  // null until FlowSpec is first used
 
   // The latest stand-in for RPKI records, or a new one.
   std::shared_ptr<const RoaTable> awaited_roas();
@@ -226,7 +228,10 @@ class Neighbor : private SessionListener {
     return config.mrt && is_established() && session_.established()->agreement.catalogs;
   }
   // It has sent an End-of-RIB for each family of the session.
-  [[nodiscard]] bool has_sent_its_table() const { return still_sending_ == PerFamily<bool>{}; }
+  [[nodiscard]] bool has_sent_its_table() const;
+  // For a job with its UPDATEs. The host's jobs must be finished between the two.
+  void start_import(ImportJob& job);
+  void finish_import(ImportJob& job, Instant now);
   // It has not, but RFC 4724 §4 binds it to.
   [[nodiscard]] bool owes_end_of_rib() const;
   [[nodiscard]] bool is_suspect() const { return link_state() != SourceState::usable; }
@@ -274,6 +279,7 @@ class Neighbor : private SessionListener {
   [[nodiscard]] bool has_paused() const override { return reading_.is_paused; }
   void take_more_updates(Bytes& input) override;
   void refresh_requested(Family family) override;
+  void flowspec_requested(Family family) override;
   [[nodiscard]] bool may_establish() const override { return parts_.rib.is_vacant(slot_); }
   // A route server offers no catalogs, since a client's second choice is found only among loose
   // offers. Nor does a router with a log of UPDATEs, which would miss their routes.
@@ -304,6 +310,15 @@ class Neighbor : private SessionListener {
   std::unexpected<Notification> pass_limit(const std::string& excess);
   std::expected<Update*, Notification> decode(Bytes body, Instant now);
   std::expected<void, Notification> commit_input();
+  std::expected<void, Notification> import_update(Bytes body, Instant now);
+  void begin_read(std::size_t bytes);
+  [[nodiscard]] bool may_wait() const;
+  bool leave_to_a_job(Bytes body);
+  std::expected<void, Notification> import_waiting_updates(Instant now);
+  std::expected<void, Notification> import_left(const ImportJob& job, ImportJob::Left left,
+                                                Instant now);
+  bool commit_routes();
+  [[nodiscard]] bool may_pass_a_limit(std::size_t more_prefixes) const;
   [[nodiscard]] bool is_bfd_up() const { return std::string_view{bfd_state_} == "up"; }
   void disable_if_told_to(Instant now);
   void review_quarantine(Instant now);
@@ -359,6 +374,9 @@ class Neighbor : private SessionListener {
   std::optional<Offence> offence_;
   Quarantine quarantine_;
   PerFamily<bool> still_sending_;
+  bool makes_jobs_ = false;  // these three are of the latest read
+  std::size_t bytes_in_read_ = 0;
+  std::size_t bytes_in_series_ = 0;
   const char* bfd_state_ = "down";
   BfdTimes bfd_times_;
   // Each accusation is a chance to take a stall for a cut, and losses may never end. A flapping
