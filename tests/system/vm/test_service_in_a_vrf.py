@@ -38,7 +38,9 @@ def test_the_service_runs_in_a_vrf_with_its_usual_rights(network: Network) -> No
     router, host = site.router, site.router.host
     manual = (REPOSITORY / "docs" / "forwarding.md").read_text()
     host.write("vrf.conf", re.findall(r"```ini\n(.*?)```", manual, re.DOTALL)[0])
-    host.write("log.conf", "[Service]\nStandardOutput=append:/run/log\n")
+    # LeakSanitizer needs ptrace, which the unit forbids.
+    host.write("test.conf", "[Service]\nStandardOutput=append:/run/log\n"
+               "Environment=ASAN_OPTIONS=detect_leaks=0\n")
     del router.settings["control"]
     for kestrel, entry in ((router, site.ours), (site.first, site.theirs)):
         entry["keys"] = "ring"
