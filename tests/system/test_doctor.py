@@ -163,7 +163,9 @@ def test_a_session_that_keeps_failing_and_one_without_its_bfd(network: Network) 
         wait_until_down(kestrel, speaker)
         speaker.connect(kestrel)
         kestrel.wait_established(speaker)
-    assert codes(kestrel) == ["flapping_session", "bfd_down"]
+    found = findings(kestrel)
+    assert [one["code"] for one in found] == ["flapping_session", "bfd_down"]
+    assert "It hung up" in found[0]["advice"]
 
 
 def test_a_prefix_limit_from_nine_tenths_on(network: Network) -> None:
@@ -207,6 +209,18 @@ def test_a_kernel_that_does_not_forward_or_refuses_a_route(network: Network) -> 
     kestrel.host.ip(f"route add {PREFIX} via 10.0.0.99 metric 35 protocol static")
     speaker.announce(PREFIX)
     wait_finding(kestrel, "kernel_refuses_routes")
+
+
+@pytest.mark.parametrize("relationship", [None, "route-server-client", "feed"])
+def test_a_reflector_a_route_server_or_a_collector_need_not_forward(
+        network: Network, relationship: str | None) -> None:
+    kestrel = Kestrel(network)
+    kestrel.more_config = "[fib]"
+    kestrel.host.run("sysctl", "net.ipv4.ip_forward=0", "net.ipv6.conf.all.forwarding=0")
+    speaker = Speaker(network, 64501 if relationship else kestrel.asn).attach(
+        kestrel, relationship, **({} if relationship else {"reflector_client": True}))
+    start_with(kestrel, speaker)
+    assert codes(kestrel) == []
 
 
 def test_servers_that_are_away(network: Network) -> None:

@@ -1,5 +1,6 @@
 """`watch --offers` tells of every neighbor's routes, and `show churn` of the busiest best ones."""
 
+import itertools
 from collections.abc import Iterator
 
 from harness import tables, wire
@@ -8,7 +9,7 @@ from harness.control import RawClient, failure
 from harness.kestrel import Kestrel, Record
 from harness.network import Network
 from harness.speaker import Speaker, start_with
-from harness.waiting import wait_equal
+from harness.waiting import wait_equal, wait_for
 
 A, B = "192.0.2.0/24", "198.51.100.0/24"
 
@@ -105,6 +106,20 @@ def test_a_slow_reader_skips_to_the_latest_state_though_the_sender_is_replaced(
             key = record["neighbor"], record["prefix"]
             held.add(key) if record["event"] == "offer" else held.discard(key)
     assert lines < 3 * count
+
+
+def test_churn_admits_that_the_history_is_short(network: Network) -> None:
+    kestrel = Kestrel(network, history_kib=16)
+    speaker = Speaker(network, 64501).attach(kestrel, "provider")
+    start_with(kestrel, speaker)
+    assert "at least" not in kestrel.ctl("show", "churn")
+    versions = itertools.count(1)
+
+    def change_until_full() -> bool:
+        speaker.send(tables.announcements(speaker, range(100), per_set=1, version=next(versions)))
+        return "at least" in kestrel.ctl("show", "churn")
+    wait_for(change_until_full, "a full history")
+    assert "`history_kib`" in kestrel.ctl("show", "churn")
 
 
 def test_churn_names_the_busiest_prefixes_and_neighbors_first(network: Network) -> None:

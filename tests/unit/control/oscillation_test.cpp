@@ -88,5 +88,23 @@ TEST_F(Oscillation, OfACustomersPrefixIsNamedAmidTheInternetsOwnWhichIsNot) {
   EXPECT_THAT(named(), ElementsAre(prefix(99)));
 }
 
+TEST_F(Oscillation, OfADistantPrefixIsNotNamedThoughItCausesMostOfAFeedsChanges) {
+  for (std::uint32_t second = 1; second <= 40; ++second) {
+    for (const std::uint32_t number : {0U, 0U, 0U, second, second}) {
+      announce(provider, number);
+      wait(200ms);
+    }
+  }
+  EXPECT_THAT(named(), IsEmpty());
+}
+
+TEST_F(Oscillation, OfManyDistantPrefixesIsNamedIfNothingElseChanges) {
+  for (unsigned change = 0; change < 10; ++change) {
+    for (std::uint32_t number = 0; number < 20; ++number) announce(provider, number);
+    wait(4s);
+  }
+  EXPECT_THAT(named(), testing::SizeIs(3));
+}
+
 }  // namespace
 }  // namespace kestrel::sim::oscillation_test

@@ -56,10 +56,13 @@ Answer show_churn(const Router& router, Request& request) {
     for (Record& record : all) record["complete_since_ns"] = since_ns;
     return answer_with(tabulate(all, {}, true));
   }
-  std::string text =
-      fmt::format("Changes of best routes in the last 5 minutes: {}.\n", churn.total());
-  if (log.horizon() > start)
-    text += fmt::format("The history lacks some from before {}.\n", age_of(since_ns));
+  const bool is_partial = log.horizon() > start;
+  std::string text = fmt::format("Changes of best routes in the last 5 minutes: {}{}.\n",
+                                 is_partial ? "at least " : "", churn.total());
+  if (is_partial) {
+    text += fmt::format("The history is complete only since {}; `history_kib` limits it.\n",
+                        age_of(since_ns));
+  }
   if (!prefixes.empty())
     text += '\n' + tabulate(prefixes, {{"PREFIX", "prefix"}, {"CHANGES", "changes"}}, false);
   if (!neighbors.empty()) {

@@ -1,5 +1,6 @@
 #include "shell/control/doctor/oscillation.hpp"
 
+#include <ranges>
 #include <set>
 
 #include "core/router/churn.hpp"
@@ -17,6 +18,7 @@ constexpr std::size_t fewest_changes_in_a_burst = 30;
 // No series of ever better routes is a cycle, however long it is.
 constexpr std::size_t fewest_setbacks = 4;
 constexpr std::size_t most_candidates = 3;  // of each kind
+constexpr std::size_t fewest_prefixes_in_a_feed = 10;  // that have setbacks
 
 bool is_setback(const Event& event) {
   return event.cause == Cause::withdrawn || event.cause == Cause::updated ||
@@ -85,18 +87,18 @@ void judge_prefix(const Router& router, const Prefix& prefix, std::size_t setbac
 
 }  // namespace
 
-// Some prefix on the Internet always flaps. So a distant one counts only if it has a part in a
-// tenth of all setbacks.
+// Some prefix on the Internet always flaps, and may cause most of a feed's changes. So a distant one
+// counts only on a router that is otherwise calm: few prefixes change, or they change together.
 void check_oscillation(const Router& router, Look& look) {
   std::set<Prefix> judged;
   const auto judge_busiest = [&](const Churn& churn, std::size_t setbacks_needed) {
-    for (const auto& [prefix, changes] : churn.prefixes()) {
+    for (const auto& [prefix, changes] : churn.prefixes() | std::views::take(most_candidates)) {
       if (changes >= setbacks_needed && judged.insert(prefix).second)
         judge_prefix(router, prefix, setbacks_needed, look);
     }
   };
   const auto count = [&](const Churn::Filter& filter) {
-    return Churn{router.change_log(), router.selection().prefixes(), filter, most_candidates};
+    return Churn{router.change_log(), router.selection().prefixes(), filter, fewest_prefixes_in_a_feed};
   };
   const Nearness is_near{router};
   judge_busiest(
@@ -104,7 +106,9 @@ void check_oscillation(const Router& router, Look& look) {
       fewest_setbacks);
   const Churn setbacks =
       count([&](const Event& event) { return is_restless(event, look.now) && is_setback(event); });
-  judge_busiest(setbacks, std::max(fewest_setbacks, setbacks.event_count() / 10));
+  const bool are_few = setbacks.prefixes().size() < fewest_prefixes_in_a_feed;
+  const std::size_t nearly_all = setbacks.event_count() * 9 / 10;
+  judge_busiest(setbacks, are_few ? fewest_setbacks : std::max(fewest_setbacks, nearly_all));
 }
 
 }  // namespace kestrel::control

@@ -26,9 +26,23 @@ bool is_only_a_server(const Router& router) {
          std::ranges::all_of(std::views::keys(live.from_host()), is_address) && addresses > 0;
 }
 
+// A reflector or a route server passes next hops on as they are, so no packets are drawn to it.
+bool only_passes_routes_on(const Router& router) {
+  const auto is_internal = [](const NeighborConfig& neighbor) {
+    return neighbor.session.relationship == Relationship::internal;
+  };
+  const auto& neighbors = router.config().neighbors;
+  const bool reflects = std::ranges::any_of(neighbors, &NeighborConfig::reflector_client);
+  return std::ranges::all_of(neighbors, [&](const NeighborConfig& neighbor) {
+    const Relationship relationship = neighbor.session.relationship;
+    return relationship == Relationship::route_server_client || relationship == Relationship::feed ||
+           relationship == Relationship::collector || (reflects && is_internal(neighbor));
+  });
+}
+
 // A family counts once it has routes, since many routers use only one.
 void check_forwarding(const Router& router, Look& look) {
-  if (router.kernel() == nullptr) return;
+  if (router.kernel() == nullptr || only_passes_routes_on(router)) return;
   const PerFamily<bool> forwards = router.settings().forwards;
   for (const Family family : all_families) {
     const bool is_ipv4 = family == Family::ipv4;
