@@ -33,7 +33,7 @@ Just after a start, a reload, an `enable` or an upgrade, a session is down and a
 Instead a finding can be marked as one that may pass, and `doctor` looks again for up to 5 s. The same two looks measure a slow reader's pace. All 150 daemons of the mesh above had no finding just after the carrier's return.
 
 **A wrong first design:** any prefix with eight restless seconds was an `oscillating_prefix`. The Internet always has some, so no router with a full table would ever have been healthy.
-A distant prefix must now have a part in a tenth of all setbacks. That share is a guess, and has not been tried on a live feed.
+Asking a distant prefix for a part in a tenth of all setbacks [failed on real feeds too](bugs/1250-doctor-blamed-the-internet.md). It now counts only if nearly nothing else changes.
 In a dispute wheel of three providers, with 1 or 2,000 prefixes, providers and their customer named a prefix after 9 to 18 s. The control without a wheel stayed silent.
 
 **A wrong remedy:** beside BIRD, a path that dropped large packets was reported as `flapping_link`, with advice to check the cables, since only Kestrels answer large probes.

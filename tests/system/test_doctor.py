@@ -7,6 +7,7 @@ import pytest
 
 from harness import tables, wire
 from harness.firewall import BFD, dropping
+from harness.flowspec import FlowSpeaker, installed, states, towards
 from harness.kestrel import Kestrel, Record
 from harness.network import Network
 from harness.paths import KESTRELCTL, SANITIZED
@@ -236,6 +237,27 @@ def test_servers_that_are_away(network: Network) -> None:
     cache.listener.close()
     cache.connection.close()
     wait_finding(kestrel, "rpki_source_down")
+
+
+def test_flowspec_rules_that_have_no_effect(network: Network) -> None:
+    kestrel = Kestrel(network)
+    kestrel.more_config = "[flowspec]\ninstall = true"
+    detector = FlowSpeaker(network, kestrel.asn).attach(kestrel, None, max_filters=2)
+    start_with(kestrel, detector)
+    rules = [towards(f"11.0.0.{host}/32") for host in range(3)]
+    detector.filter(rules[0])
+    wait_equal(lambda: len(installed(kestrel)), 1)
+    assert codes(kestrel) == []
+
+    redirect = bytes([0x80, 8]) + wire.u16(64500) + wire.u32(1)
+    detector.filter(rules[1], action=redirect)
+    assert "11.0.0.1/32" in wait_finding(kestrel, "filter_not_enforced")["finding"]
+    detector.filter(rules[1])
+    detector.filter(rules[2])
+    wait_equal(lambda: codes(kestrel), ["too_many_filters"])
+    detector.filter(rules[0] + b"\x0e\x81\0")  # an unknown component
+    wait_equal(lambda: states(kestrel), {})
+    assert codes(kestrel) == ["malformed_filter"]
 
 
 def test_a_reload_that_failed(network: Network) -> None:

@@ -17,7 +17,7 @@ constexpr std::size_t fewest_restless_seconds = 8;
 constexpr std::size_t fewest_changes_in_a_burst = 30;
 // No series of ever better routes is a cycle, however long it is.
 constexpr std::size_t fewest_setbacks = 4;
-constexpr std::size_t most_candidates = 3;  // of each kind
+constexpr std::size_t most_candidates = 3;             // of each kind
 constexpr std::size_t fewest_prefixes_in_a_feed = 10;  // that have setbacks
 
 bool is_setback(const Event& event) {
@@ -87,8 +87,8 @@ void judge_prefix(const Router& router, const Prefix& prefix, std::size_t setbac
 
 }  // namespace
 
-// Some prefix on the Internet always flaps, and may cause most of a feed's changes. So a distant one
-// counts only on a router that is otherwise calm: few prefixes change, or they change together.
+// Some prefix on the Internet always flaps, and may cause most of a feed's changes. So a distant
+// one counts only on a router that is otherwise calm: few prefixes change, or they change together.
 void check_oscillation(const Router& router, Look& look) {
   std::set<Prefix> judged;
   const auto judge_busiest = [&](const Churn& churn, std::size_t setbacks_needed) {
@@ -98,7 +98,8 @@ void check_oscillation(const Router& router, Look& look) {
     }
   };
   const auto count = [&](const Churn::Filter& filter) {
-    return Churn{router.change_log(), router.selection().prefixes(), filter, fewest_prefixes_in_a_feed};
+    return Churn{router.change_log(), router.selection().prefixes(), filter,
+                 fewest_prefixes_in_a_feed};
   };
   const Nearness is_near{router};
   judge_busiest(

@@ -35,8 +35,9 @@ bool only_passes_routes_on(const Router& router) {
   const bool reflects = std::ranges::any_of(neighbors, &NeighborConfig::reflector_client);
   return std::ranges::all_of(neighbors, [&](const NeighborConfig& neighbor) {
     const Relationship relationship = neighbor.session.relationship;
-    return relationship == Relationship::route_server_client || relationship == Relationship::feed ||
-           relationship == Relationship::collector || (reflects && is_internal(neighbor));
+    return relationship == Relationship::route_server_client ||
+           relationship == Relationship::feed || relationship == Relationship::collector ||
+           (reflects && is_internal(neighbor));
   });
 }
 

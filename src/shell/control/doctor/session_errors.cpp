@@ -82,7 +82,8 @@ std::string advice_on_last_error(const Neighbor& neighbor) {
                        config.session.port);
   }
   if (error.text.contains("closed the connection") || error.text.contains("Connection reset"))
-    return "It hung up without a reason. Check that it is running and expects us, and read its log.";
+    return "It hung up without a reason. Check that it is running and expects us, and read its "
+           "log.";
   // TCP drops a segment with a wrong signature, or without one, in silence.
   const char* keys = config.session.password.empty() ? "whether it expects a `password`"
                                                      : "that both ends have the same `password`";
