@@ -26,6 +26,7 @@ The mesh had 150 daemons on two cores, the realistic table of 900,000 prefixes, 
 | the median daemon's memory, KiB | 19,302–19,462 | 19,321–19,444 |
 
 The first returns looked a fifth dearer, so the longer runs and a profile followed. None of the profile's 48,903 samples was in the new code, which runs only when a session ends.
+Six more runs of each in turn, with 100 daemons and 24 repairs of each kind, showed no difference. Until clean, a reset took 0.747 CPU seconds before and 0.749 after, and a return 1.256 and 1.252. The standard errors were 0.02 and 0.03.
 
 ## doctor waits, and keeps no timers
 
