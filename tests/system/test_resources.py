@@ -180,6 +180,7 @@ def test_at_a_memory_limit_the_neighbor_that_brought_too_much_is_closed(network:
     kestrel.assert_never_reset(healthy)
 
 
+@unless_sanitized
 def test_an_idle_daemon_knows_of_a_lower_limit_after_a_second(network: Network) -> None:
     """A table that came next could fill the group in less time than that."""
     kestrel = Kestrel(network)
