@@ -10,6 +10,26 @@ constexpr std::size_t bytes_in_a_block = 8000;
 // That nearly fills two messages.
 constexpr std::size_t most_open_bytes = 7800;
 
+bool has_announcements(Bytes messages) {
+  for (; !messages.empty(); messages = messages.subspan(load_big_u16(&messages[marker_size]))) {
+    if (load_big_u16(&messages[header_size]) != 0) continue;  // it withdraws IPv4 prefixes
+    Reader attributes{messages.subspan(empty_update_size)};
+    if (read_attribute(attributes).type != AttributeType::mp_unreach) return true;
+  }
+  return false;
+}
+
+// The clients whose withdrawals must pass the round. A client's replacement may prove to be a
+// withdrawal only after a lone new route has been written, and that could trip its limit. With
+// ADD-PATH, a round may concern one path twice, so its order must stand.
+SlotMask needing_room_first(const Recipients& bank, const SharedRound& round, SlotMask among) {
+  among &= bank.clients() & round.addressed();
+  for (const unsigned position : SetBits{among}) {
+    if (bank[position].profile.takes_other_paths()) among &= ~bit(position);
+  }
+  return among != 0 && has_announcements(round.messages().bytes.bytes()) ? among : 0;
+}
+
 }  // namespace
 
 // The first label may go on with the open message, and the last stays open.
@@ -157,7 +177,8 @@ void UpdateWriter::hand_over(Block& block) {
                                  : encode_withdrawals(nlri, withdrawals_.bytes);
   }
   const SharedMessages& messages = block.withdraws ? withdrawals_ : block;
-  const SlotMask sharing = sharers(block.recipients, messages.bytes.size());
+  SlotMask sharing = sharers(block.recipients, messages.bytes.size());
+  if (block.withdraws) sharing &= ~needing_room_first(recipients_, round_, sharing);
   if (sharing != 0) round_.add(messages, sharing);
   effort::spend(count_bits(block.recipients));
   for (const unsigned position : SetBits{block.recipients}) {

@@ -150,6 +150,18 @@ struct SwapAtAServer : Swap {
 TEST_F(Swap, OfPrefixesBesideSomeThatStay) { swap_parts_of_rows(); }
 TEST_F(SwapAtAServer, OfPrefixesBesideSomeThatStay) { swap_parts_of_rows(); }
 
+// Bug 1230. The new prefixes are a lone change, so they are written before the withdrawals.
+TEST_F(SwapAtAServer, ByACommunityAndThenAFewNewPrefixes) {
+  offer(4, 900);
+  settle();
+  offer(4, 900, Community::no_export);
+  offer(0, 4);
+  settle();
+  EXPECT_TRUE(holds(0));
+  EXPECT_EQ(held.size(), 4);
+  EXPECT_EQ(most_held, 900);
+}
+
 TEST_F(Swap, ANewPrefixGoesAsSoonAsAnOldOneHas) {
   swap_by_a_reload(provider, 4);
   turn();
