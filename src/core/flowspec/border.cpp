@@ -105,6 +105,7 @@ void assess(const Match& match, const ImportProfile& sender, RuleOffer& offer) {
     offer.rejection = "the first AS of its path is not the neighbor's";
   } else {
     offer.claim = Claim{match.destination()->prefix, path.front()};
+    if (sender.relationship == route_server) offer.claim->server = offer.source;
   }
 }
 

@@ -55,6 +55,10 @@ std::string Validator::objection(const Claim& claim) const {
     return fmt::format("it {}, but the best route, {}, {}", giver(claim.asn),
                        to_string(cover->prefix), giver(cover->asn));
   }
+  if (!cover->allows(claim)) {
+    return fmt::format("the best route, {}, does not come through this route server",
+                       to_string(cover->prefix));
+  }
   for (const auto& [page, prefixes] : watches_.at(claim).foreign) {
     const PrefixId id = prefix_id(page, lowest_bit(prefixes));
     if (const std::optional<Asn> asn = first_as(id)) {
@@ -84,7 +88,8 @@ auto Validator::cover_of(const Prefix& destination) const -> std::optional<Cover
     const Prefix prefix{destination.address(), length};
     const PrefixId id = selection_.prefixes().find(prefix);
     if (id == PrefixIndex::absent) continue;
-    if (const std::optional<Asn> asn = first_as(id)) return Cover{prefix, *asn};
+    if (const std::optional<Asn> asn = first_as(id))
+      return Cover{prefix, *asn, selection_.choice_for(id).installed()->neighbor_slot()};
   }
   return std::nullopt;
 }
@@ -135,7 +140,7 @@ void Validator::start_reading(const Claim& claim, Watch& watch) {
 auto Validator::judge(const Claim& claim, Watch& watch) -> Finding {
   const std::optional<Cover> cover = cover_of(claim.destination);
   if (!cover) return Finding::no_route;
-  if (cover->asn != claim.asn) return Finding::other_as;
+  if (!cover->allows(claim)) return Finding::other_as;
   if (watch.inside == Watch::Inside::unread) start_reading(claim, watch);
   if (!watch.foreign.empty()) return Finding::foreign_specific;
   return watch.inside == Watch::Inside::read ? Finding::valid : Finding::pending;

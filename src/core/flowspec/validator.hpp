@@ -13,6 +13,8 @@ namespace kestrel::flow {
 struct Claim {
   Prefix destination;
   Asn asn{};
+  // A route server may name any AS, so it must have sent the route too (RFC 8955 §6, step b).
+  std::optional<Slot> server{};
 
   auto operator<=>(const Claim&) const = default;
 };
@@ -56,6 +58,11 @@ class Validator final : public TableObserver {
   struct Cover {
     Prefix prefix;
     Asn asn{};  // zero for our own
+    Slot neighbor = local_slot;
+
+    [[nodiscard]] bool allows(const Claim& claim) const {
+      return asn == claim.asn && claim.server.value_or(neighbor) == neighbor;
+    }
   };
 
   [[nodiscard]] std::optional<Asn> first_as(PrefixId id) const;

@@ -28,6 +28,7 @@ std::string changed_keys(const Config& running, const Config& candidate, const S
   compare("hold_time", &SessionConfig::hold_time);
   compare("send_hold_time", &SessionConfig::send_hold_time);
   compare("families", &SessionConfig::families);
+  compare("flowspec", &SessionConfig::flowspec);
   compare("password", &SessionConfig::password);
   if (old.keys != next.keys && !can_roll_over(old.keys, next.keys)) keys.emplace_back("keys");
   compare("tcp_mss", &SessionConfig::tcp_mss);

@@ -18,6 +18,17 @@ constexpr std::size_t most_waiting_rules = 1000;
 // copies.
 std::size_t bytes_of_rule(const flow::Match& match) { return 2048 + 8 * match.size(); }
 
+std::size_t bytes_of_rule_attributes(const Attributes& attributes) {
+  return attributes.opaque.size() +
+         4 * (attributes.path.size() + attributes.communities.size() +
+              attributes.cluster_list.size() + 3 * attributes.large_communities.size());
+}
+
+// The rules of one UPDATE share their attributes.
+std::size_t bytes_freed_with(const flow::RuleOffer& offer) {
+  return offer.attributes.use_count() == 1 ? bytes_of_rule_attributes(*offer.attributes) : 0;
+}
+
 std::uint64_t digest_of_rule(Bytes attributes) {
   const std::string_view text{reinterpret_cast<const char*>(attributes.data()), attributes.size()};
   return std::hash<std::string_view>{}(text) | 1;
@@ -72,23 +83,24 @@ std::expected<void, Notification> FlowRouter::receive(const Neighbor& neighbor,
   for (const flow::Match& match : read(neighbor, update.other_unreach, false))
     forget(match, slot, exchange);
   const auto attributes = std::make_shared<const Attributes>(update.attributes);
-  std::size_t bytes =
-      attributes->opaque.size() +
-      4 * (attributes->path.size() + attributes->communities.size() +
-           attributes->cluster_list.size() + 3 * attributes->large_communities.size());
+  std::size_t bytes = bytes_of_rule_attributes(*attributes);
+  Budget& budget = parts_.rib.budget();
   for (const flow::Match& match : read(neighbor, update.other_reach, true)) {
     if (update.treat_as_withdraw) {
       forget(match, slot, exchange);
       continue;
     }
-    if (table_.find(match, slot) == nullptr) {
+    if (const flow::RuleOffer* earlier = table_.find(match, slot)) {
+      budget.give_back(slot, bytes_freed_with(*earlier));
+      if (!budget.take(slot, std::exchange(bytes, 0))) return table_is_full();
+    } else {
       const bool fits = exchange.counted.size() < neighbor.config().max_filters;
       if (!fits && exchange.complaints.allow(now)) {
         parts_.host.log(fmt::format("neighbor {}: FlowSpec rules beyond max_filters are not used",
                                     neighbor.config().name));
       }
       if (!fits && exchange.waiting.size() >= most_waiting_rules) continue;
-      if (!parts_.rib.budget().take(slot, bytes_of_rule(match) + std::exchange(bytes, 0)))
+      if (!budget.take(slot, bytes_of_rule(match) + std::exchange(bytes, 0)))
         return table_is_full();
       (fits ? exchange.counted : exchange.waiting).insert(match);
     }
@@ -129,8 +141,9 @@ void FlowRouter::store(const flow::Match& match, flow::RuleOffer offer) {
 
 void FlowRouter::forget(const flow::Match& match, Slot slot, Exchange& exchange) {
   if (exchange.counted.erase(match) + exchange.waiting.erase(match) == 0) return;
+  parts_.rib.budget().give_back(slot,
+                                bytes_of_rule(match) + bytes_freed_with(*table_.find(match, slot)));
   table_.erase(match, slot);
-  parts_.rib.budget().give_back(slot, bytes_of_rule(match));
 }
 
 void FlowRouter::apply_limit(Slot slot, Exchange& exchange) {

@@ -8,6 +8,7 @@ import socket
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 
 import pytest
 
@@ -200,6 +201,8 @@ def arrivals(sender: Host, router: Host, receiver: Host, version: int,
 def test_the_first_rule_that_matches_decides(
         network: Network, version: int, make: Callable[[int, random.Random], Rule], count: int,
         turns: int) -> None:
+    if make is crowding_rule and int(Path("/proc/sys/net/core/wmem_max").read_text()) < 1 << 20:
+        pytest.skip("in a user namespace, so long a chain needs a net.core.wmem_max of 1 MiB")
     kestrel = Kestrel(network)
     kestrel.more_config = "[flowspec]\ninstall = true"
     detector = FlowSpeaker(network, 64500).attach(kestrel, None)

@@ -109,6 +109,36 @@ def test_a_route_server_passes_rules_between_its_clients(network: Network) -> No
     wait_equal(other.rules, {towards("11.0.0.7/32"): (64501,)})
 
 
+def test_a_route_server_filters_only_what_we_send_through_it(network: Network) -> None:
+    kestrel = Kestrel(network)
+    server = FlowSpeaker(network, 64501).attach(kestrel, "route-server")
+    shop = FlowSpeaker(network, 64502).attach(kestrel, "customer")
+    start_with(kestrel, server, shop)
+    server.announce("11.0.0.0/24", path=[shop.asn])
+    server.filter(towards("11.0.0.7/32"), path=[shop.asn])
+    valid = {"destination 11.0.0.7/32": "flowspec.install is off"}
+    wait_equal(lambda: states(kestrel), valid)
+    shop.announce("11.0.0.0/24")
+    wait_equal(lambda: list(states(kestrel).values()),
+               ["the best route, 11.0.0.0/24, does not come through this route server"])
+    shop.withdraw("11.0.0.0/24")
+    wait_equal(lambda: states(kestrel), valid)
+
+
+def test_a_reload_that_turns_flowspec_off_takes_the_rules(network: Network) -> None:
+    kestrel = Kestrel(network)
+    client = FlowSpeaker(network, 64500).attach(kestrel, None, reflector_client=True)
+    other = FlowSpeaker(network, 64500).attach(kestrel, None)
+    start_with(kestrel, client, other)
+    client.filter(towards("11.0.0.7/32"))
+    wait_for(other.rules, "the rule")
+    kestrel.neighbors[0]["flowspec"] = False
+    kestrel.write_config()
+    assert "changed: flowspec" in kestrel.ctl("plan")
+    kestrel.reload()
+    wait_equal(other.rules, {})
+
+
 def test_rules_beyond_the_limit_wait(network: Network) -> None:
     kestrel = Upgradable(network)
     kestrel.more_config = INSTALL
