@@ -7,6 +7,7 @@ import pytest
 
 from harness import tables, wire
 from harness.firewall import BFD, dropping
+from harness.flowspec import FlowSpeaker, installed, states, towards
 from harness.kestrel import Kestrel, Record
 from harness.network import Network
 from harness.paths import KESTRELCTL, SANITIZED
@@ -163,7 +164,9 @@ def test_a_session_that_keeps_failing_and_one_without_its_bfd(network: Network) 
         wait_until_down(kestrel, speaker)
         speaker.connect(kestrel)
         kestrel.wait_established(speaker)
-    assert codes(kestrel) == ["flapping_session", "bfd_down"]
+    found = findings(kestrel)
+    assert [one["code"] for one in found] == ["flapping_session", "bfd_down"]
+    assert "It hung up" in found[0]["advice"]
 
 
 def test_a_prefix_limit_from_nine_tenths_on(network: Network) -> None:
@@ -209,6 +212,18 @@ def test_a_kernel_that_does_not_forward_or_refuses_a_route(network: Network) -> 
     wait_finding(kestrel, "kernel_refuses_routes")
 
 
+@pytest.mark.parametrize("relationship", [None, "route-server-client", "feed"])
+def test_a_reflector_a_route_server_or_a_collector_need_not_forward(
+        network: Network, relationship: str | None) -> None:
+    kestrel = Kestrel(network)
+    kestrel.more_config = "[fib]"
+    kestrel.host.run("sysctl", "net.ipv4.ip_forward=0", "net.ipv6.conf.all.forwarding=0")
+    speaker = Speaker(network, 64501 if relationship else kestrel.asn).attach(
+        kestrel, relationship, **({} if relationship else {"reflector_client": True}))
+    start_with(kestrel, speaker)
+    assert codes(kestrel) == []
+
+
 def test_servers_that_are_away(network: Network) -> None:
     kestrel = Kestrel(network)
     cache = ScriptedCache(network)
@@ -222,6 +237,27 @@ def test_servers_that_are_away(network: Network) -> None:
     cache.listener.close()
     cache.connection.close()
     wait_finding(kestrel, "rpki_source_down")
+
+
+def test_flowspec_rules_that_have_no_effect(network: Network) -> None:
+    kestrel = Kestrel(network)
+    kestrel.more_config = "[flowspec]\ninstall = true"
+    detector = FlowSpeaker(network, kestrel.asn).attach(kestrel, None, max_filters=2)
+    start_with(kestrel, detector)
+    rules = [towards(f"11.0.0.{host}/32") for host in range(3)]
+    detector.filter(rules[0])
+    wait_equal(lambda: len(installed(kestrel)), 1)
+    assert codes(kestrel) == []
+
+    redirect = bytes([0x80, 8]) + wire.u16(64500) + wire.u32(1)
+    detector.filter(rules[1], action=redirect)
+    assert "11.0.0.1/32" in wait_finding(kestrel, "filter_not_enforced")["finding"]
+    detector.filter(rules[1])
+    detector.filter(rules[2])
+    wait_equal(lambda: codes(kestrel), ["too_many_filters"])
+    detector.filter(rules[0] + b"\x0e\x81\0")  # an unknown component
+    wait_equal(lambda: states(kestrel), {})
+    assert codes(kestrel) == ["malformed_filter"]
 
 
 def test_a_reload_that_failed(network: Network) -> None:
