@@ -23,7 +23,7 @@ The first row's program lay in another folder, so its time says only that nothin
 ## The table's layout
 
 A packet that meets rules one by one pays 88 ns for each. Sets of intervals would be quicker, but cannot say which of two overlapping rules comes first.
-RFC 8955's order begins with the longer destination and then the longer source. So there is one hash map for each pair of lengths, asked in that order, and each pair of prefixes has a chain.
+RFC 8955's order begins with the longer destination and then the longer source. So there is one hash map for each pair of lengths, asked in that order, and each pair of prefixes has a chain. The maps that need a source were later put behind a set of their destinations ([bug 1262](bugs/1262-one-neighbors-rules-slow-all-packets.md)).
 
 | 10,000 rules | a packet without | with |
 | --- | --- | --- |

@@ -45,6 +45,11 @@ std::string Ruleset::Layer::name() const {
                      source_bits ? std::to_string(*source_bits) : "any");
 }
 
+std::optional<std::string> Ruleset::Layer::gate() const {
+  if (destination != Destination::prefix || !source_bits) return std::nullopt;
+  return fmt::format("{}_to_{}", to_string(family), destination_bits);
+}
+
 Ruleset::Ruleset() : socket_{open_socket()}, is_in_step_{true} {
   Transaction transaction{descriptor()};
   transaction.add_table();
@@ -116,6 +121,8 @@ auto Ruleset::start_afresh(const Contents& earlier, Transaction& transaction) ->
     last_chain_ = std::max(last_chain_, number.value_or(0));
   }
   layers_.clear();
+  gates_.clear();
+  gated_chains_.clear();
   std::set<Place> places;
   for (auto& [place, chain] : chains_) {
     chain.name.clear();
@@ -166,6 +173,7 @@ void Ruleset::write_chain(Chains::iterator chain, std::set<Object>& spare,
     name = fmt::format("chain{}", ++last_chain_);
     transaction.add_chain(name);
     transaction.add_jump(layer.name(), key, name);
+    add_to_gate(chain->first, transaction);
   }
   std::set<Object> unused = std::exchange(objects, {});
   const auto is_new = [&](const Object& object) {
@@ -188,11 +196,33 @@ void Ruleset::write_chain(Chains::iterator chain, std::set<Object>& spare,
   for (const auto& [type, object] : unused) transaction.delete_object(type, object);
   if (!filters.empty()) return;
   if (!name.empty()) {
-    transaction.delete_jump(layer.name(), key);
+    remove_from_gate(chain->first, transaction);
+    transaction.delete_element(layer.name(), key);
     transaction.delete_chain(name);
     --layers_.at(layer);
   }
   chains_.erase(chain);
+}
+
+void Ruleset::add_to_gate(const Place& place, Transaction& transaction) {
+  const auto& [layer, key] = place;
+  const std::optional<std::string> gate = layer.gate();
+  if (!gate) return;
+  if (!gates_.contains(*gate)) transaction.add_set(*gate, layer.family);
+  const Bytes to = Bytes{key}.first(address_size(layer.family));
+  if (gates_[*gate][{to.begin(), to.end()}]++ == 0) transaction.add_member(*gate, to);
+}
+
+void Ruleset::remove_from_gate(const Place& place, Transaction& transaction) {
+  const auto& [layer, key] = place;
+  const std::optional<std::string> gate = layer.gate();
+  if (!gate) return;
+  const Bytes to = Bytes{key}.first(address_size(layer.family));
+  auto& members = gates_.at(*gate);
+  const auto member = members.find({to.begin(), to.end()});
+  if (--member->second != 0) return;
+  members.erase(member);
+  transaction.delete_element(*gate, to);
 }
 
 // Rules that are next to each other in the order tend to ask for similar numbers. So a long run is
@@ -254,20 +284,40 @@ void Ruleset::write_filter(const flow::Match& match, const Filter& filter, const
   }
 }
 
+void Ruleset::write_base_chain(Transaction& transaction) {
+  transaction.flush_chain(base_chain);
+  for (const std::string& chain : std::exchange(gated_chains_, {})) transaction.delete_chain(chain);
+  std::optional<std::string> last_gate;
+  for (const auto& [layer, chains] : layers_) {
+    if (chains == 0) {
+      transaction.delete_map(layer.name());
+      continue;
+    }
+    const std::optional<std::string> gate = layer.gate();
+    if (gate && gate != std::exchange(last_gate, gate)) {
+      transaction.add_chain(gated_chains_.emplace_back(fmt::format("chain{}", ++last_chain_)));
+      transaction.append(base_chain,
+                         Statement{}
+                             .test_family(layer.family)
+                             .test_destination(*gate, layer.family, layer.destination_bits)
+                             .jump(gated_chains_.back()));
+    }
+    transaction.append(
+        gate ? gated_chains_.back() : base_chain,
+        Statement{}
+            .test_family(layer.family)
+            .dispatch(layer.name(), layer.family, layer.destination_bits, layer.source_bits));
+  }
+  for (const auto& [gate, members] : gates_) {
+    if (members.empty()) transaction.delete_map(gate);
+  }
+  std::erase_if(gates_, [](const auto& gate) { return gate.second.empty(); });
+}
+
 std::vector<Transaction::Refusal> Ruleset::commit(Transaction& transaction) {
   const auto is_empty = [](const auto& layer) { return layer.second == 0; };
   if (std::exchange(has_new_layers_, false) || std::ranges::any_of(layers_, is_empty)) {
-    transaction.flush_chain(base_chain);
-    for (const auto& [layer, chains] : layers_) {
-      if (chains == 0) {
-        transaction.delete_map(layer.name());
-        continue;
-      }
-      transaction.append(base_chain, Statement{}
-                                         .test_family(layer.family)
-                                         .dispatch(layer.name(), layer.family,
-                                                   layer.destination_bits, layer.source_bits));
-    }
+    write_base_chain(transaction);
     std::erase_if(layers_, is_empty);
   }
   return transaction.commit();

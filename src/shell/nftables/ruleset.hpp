@@ -16,7 +16,8 @@ std::string counter_name(std::uint64_t id);
 
 // The kernel's table. Rules with the same two prefixes share a chain, which a packet finds by one
 // hash for each pair of lengths in use, the longest first. That is the order of RFC 8955 §5.1, and
-// a change rewrites only its own chain.
+// a change rewrites only its own chain. The hashes that need a source are behind a *gate*, a set of
+// their destinations, so that a packet for any other makes one lookup for each destination length.
 class Ruleset {
  public:
   using Changes = std::map<flow::Match, std::optional<Filter>>;
@@ -43,6 +44,7 @@ class Ruleset {
     std::optional<unsigned> source_bits;
 
     [[nodiscard]] std::string name() const;
+    [[nodiscard]] std::optional<std::string> gate() const;
     bool operator<(const Layer& other) const {
       return std::tie(family, destination, other.destination_bits, other.source_bits) <
              std::tie(other.family, other.destination, destination_bits, source_bits);
@@ -63,15 +65,21 @@ class Ruleset {
   std::set<Place> start_afresh(const Contents& earlier, Transaction& transaction);
   std::vector<Transaction::Refusal> write(std::set<Place> places);
   void write_chain(Chains::iterator chain, std::set<Object>& spare, Transaction& transaction);
+  void add_to_gate(const Place& place, Transaction& transaction);
+  void remove_from_gate(const Place& place, Transaction& transaction);
   void write_run(Run run, const flow::Case& known, const std::string& name, Chains::iterator chain,
                  Transaction& transaction);
   static void write_filter(const flow::Match& match, const Filter& filter, const Layer& layer,
                            const std::string& chain, Transaction& transaction);
+  void write_base_chain(Transaction& transaction);
   std::vector<Transaction::Refusal> commit(Transaction& transaction);
 
   FileDescriptor socket_;
   Chains chains_;
   std::map<Layer, std::size_t> layers_;  // with how many chains each has
+  // By name, with how many chains each destination has.
+  std::map<std::string, std::map<std::vector<std::uint8_t>, std::size_t>> gates_;
+  std::vector<std::string> gated_chains_;
   bool has_new_layers_ = false;
   bool is_in_step_ = false;  // the kernel has what the members say
   std::uint64_t last_chain_ = 0;

@@ -134,6 +134,13 @@ Statement& Statement::test_address(flow::Type which, const flow::Pattern& patter
   return *this;
 }
 
+Statement& Statement::test_destination(const std::string& set, Family family, unsigned bits) {
+  load_address(flow::Type::destination, family, 0, bits, NFT_REG_1);
+  nftnl().expr_set_str(add(get(), "lookup", {{NFTNL_EXPR_LOOKUP_SREG, NFT_REG_1}}),
+                       NFTNL_EXPR_LOOKUP_SET, set.c_str());
+  return *this;
+}
+
 Statement& Statement::dispatch(const std::string& map, Family family, unsigned destination_bits,
                                std::optional<unsigned> source_bits) {
   load_address(flow::Type::destination, family, 0, destination_bits, NFT_REG_1);

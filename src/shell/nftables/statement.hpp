@@ -16,6 +16,8 @@ class Statement {
   Statement& test(const flow::Test& test);
   Statement& test_family(Family family);
   Statement& test_address(flow::Type which, const flow::Pattern& pattern);
+  // The set must have the leading bits of the destination.
+  Statement& test_destination(const std::string& set, Family family, unsigned bits);
   // Jumps to the chain that the map has for the leading bits of the destination and the source.
   Statement& dispatch(const std::string& map, Family family, unsigned destination_bits,
                       std::optional<unsigned> source_bits);

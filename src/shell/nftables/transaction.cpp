@@ -45,6 +45,15 @@ auto map_named(const std::string& name) {
   return map;
 }
 
+auto set_of_addresses(const std::string& name, std::uint32_t id, Family family, bool has_two) {
+  const std::uint32_t type = family == Family::ipv4 ? 7 : 8;  // by which `nft list` prints keys
+  auto set = map_named(name);
+  nftnl().set_set_u32(set.get(), NFTNL_SET_ID, id);
+  nftnl().set_set_u32(set.get(), NFTNL_SET_KEY_TYPE, has_two ? type << 6 | type : type);
+  nftnl().set_set_u32(set.get(), NFTNL_SET_KEY_LEN, address_size(family) * (has_two ? 2 : 1));
+  return set;
+}
+
 nftnl_set_elem* add_element(nftnl_set* map, Bytes key) {
   nftnl_set_elem* element = allocated(nftnl().set_elem_alloc());
   nftnl().set_elem_add(map, element);
@@ -209,14 +218,15 @@ void Transaction::append(const std::string& chain, const Statement& statement) {
 }
 
 void Transaction::add_map(const std::string& name, Family family, bool has_two) {
-  const std::uint32_t type = family == Family::ipv4 ? 7 : 8;  // by which `nft list` prints keys
-  const auto map = map_named(name);
-  nftnl().set_set_u32(map.get(), NFTNL_SET_ID, tags_.size());
+  const auto map = set_of_addresses(name, tags_.size(), family, has_two);
   nftnl().set_set_u32(map.get(), NFTNL_SET_FLAGS, NFT_SET_MAP);
-  nftnl().set_set_u32(map.get(), NFTNL_SET_KEY_TYPE, has_two ? type << 6 | type : type);
-  nftnl().set_set_u32(map.get(), NFTNL_SET_KEY_LEN, address_size(family) * (has_two ? 2 : 1));
   nftnl().set_set_u32(map.get(), NFTNL_SET_DATA_TYPE, NFT_DATA_VERDICT);
   write(NFT_MSG_NEWSET, create, map, &Library::set_nlmsg_build_payload);
+}
+
+void Transaction::add_set(const std::string& name, Family family) {
+  write(NFT_MSG_NEWSET, create, set_of_addresses(name, tags_.size(), family, false),
+        &Library::set_nlmsg_build_payload);
 }
 
 void Transaction::delete_map(const std::string& name) {
@@ -231,7 +241,13 @@ void Transaction::add_jump(const std::string& map, Bytes key, const std::string&
   write(NFT_MSG_NEWSETELEM, create, elements, &Library::set_elems_nlmsg_build_payload);
 }
 
-void Transaction::delete_jump(const std::string& map, Bytes key) {
+void Transaction::add_member(const std::string& set, Bytes key) {
+  const auto elements = map_named(set);
+  add_element(elements.get(), key);
+  write(NFT_MSG_NEWSETELEM, create, elements, &Library::set_elems_nlmsg_build_payload);
+}
+
+void Transaction::delete_element(const std::string& map, Bytes key) {
   const auto elements = map_named(map);
   add_element(elements.get(), key);
   write(NFT_MSG_DELSETELEM, 0, elements, &Library::set_elems_nlmsg_build_payload);

@@ -49,9 +49,11 @@ class Transaction {
   void append(const std::string& chain, const Statement& statement);
   // From one or two addresses to a chain.
   void add_map(const std::string& name, Family family, bool has_two);
-  void delete_map(const std::string& name);
+  void add_set(const std::string& name, Family family);
+  void delete_map(const std::string& name);  // or a set
   void add_jump(const std::string& map, Bytes key, const std::string& chain);
-  void delete_jump(const std::string& map, Bytes key);
+  void add_member(const std::string& set, Bytes key);
+  void delete_element(const std::string& map, Bytes key);
   void add_counter(const std::string& name);
   void add_limit(const std::string& name, std::uint64_t rate, bool is_of_bytes);
   void delete_object(std::uint32_t type, const std::string& name);

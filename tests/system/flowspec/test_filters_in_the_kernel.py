@@ -2,6 +2,7 @@
 
 import socket
 import time
+from ipaddress import IPv4Network
 from pathlib import Path
 
 import pytest
@@ -111,6 +112,25 @@ def test_commands_leases_and_reloads(network: Network) -> None:
                          "source 11.0.0.7 port 70000 discard": "up to 65535",
                          "source ::/0 rate fast": "a number of bytes"}.items():
         assert cause in failure(kestrel, "filter", *words.split())
+
+
+def test_sources_of_many_lengths_cost_other_destinations_one_lookup(network: Network) -> None:
+    kestrel, attacker, victim = Upgradable(network), network.host(), network.host()
+    kestrel.more_config = INSTALL
+    detector = FlowSpeaker(network, 64500).attach(kestrel, None)
+    start_with(kestrel, detector)
+    put_between(kestrel.host, attacker, victim)
+    for length in range(8, 33):
+        source = IPv4Network((attacker.ipv4, length), strict=False)
+        detector.filter(flow.towards("11.0.0.7/32") + flow.pattern(flow.SOURCE, str(source)))
+    wait_equal(lambda: len(installed(kestrel)), 25)
+    kestrel.upgrade()
+    assert len(installed(kestrel)) == 25
+    assert kestrel.host.run("nft", "list chain inet kestrel forward").count("@") == 1
+    assert not who_answers(attacker, "11.0.0.7")
+    assert counts(kestrel) == [1] + [0] * 24
+    detector.disconnect()
+    wait_equal(lambda: "ipv4" in kestrel.host.run("nft", "list", "ruleset"), False)
 
 
 def test_no_rule_cuts_our_own_sessions(network: Network) -> None:
