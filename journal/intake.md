@@ -94,3 +94,21 @@ These were single runs, with three cores for the router and two for its neighbor
 
 The reflector sends 2.0 GB in 15.9 million UPDATEs, and its neighbors alone need 0.6 s of CPU time to read them.
 The reload took 11.3 and 12.2 s while each client's rules ran on each offer, which was 72% of its profile. Judging clients by the shared rules brought it to 2.5 s, and its profile is now flat.
+
+## The test of the intake
+
+No lost, wrong or revived route was found. Four late neighbors sent random announcements, withdrawals and malformed UPDATEs of both families to a real daemon that held 25 tables.
+Their routes were then compared with a model, in `show received` and at a customer. Each run added one of these: BMP with `watch --offers` and the MRT log, `[fib]`, new RPKI records, lost sessions and a graceful restart, or `upgrade` in mid-load, from e0211dd8 and from itself.
+All passed, also under AddressSanitizer. The MRT log's contents were not compared. Under four memory limits, two of which fell in mid-load, only the flooding feeds lost their sessions.
+
+The simulator's tables are too small for the intake, so its campaigns say nothing about it. [A patch](experiments/intake-for-any-table.patch) removes the thresholds.
+
+| simulator | result |
+| --- | --- |
+| with that patch | 300 seeds passed, with 1,616 jobs and 8,013 entries |
+| if UPDATEs after an End-of-RIB may wait too | Five seeds failed, since a router said "done" in a wave while offers waited. The monitor counts those as read. Sessions with markers never wait, so these came from neighbors outside the wave |
+| the same, with the monitor excusing pages that wait | 800 seeds passed, including those five. Seed 7 of `--storms` failed, because a router whose turns were up to 200 ms late did not rest for 3 s. The likely cause is that each turn brought it more to store |
+
+A turn stores at most 100 ms' worth of a lap for the time that has passed. So where turns take longer, a lap may take 20 turns, and so more than 2 s.
+
+In a mesh of 100 daemons, the empty list of jobs took 0.3% of the profile. With 12 providers and 1,000 customers, the checks did not show in it.

@@ -1,6 +1,7 @@
 """A collector with enough full feeds that other threads prepare their UPDATEs."""
 
 import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import tables
@@ -9,7 +10,7 @@ from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.threads import threads_named
-from harness.waiting import wait_equal
+from harness.waiting import wait_equal, wait_for
 
 SIZE = 17_000
 EARLY = 25
@@ -26,11 +27,22 @@ def test_late_feeds_are_stored_whole_and_survive_an_upgrade(network: Network) ->
     for feed in feeds[:EARLY]:
         feed.send(tables.announcements(feed, range(SIZE), per_set=100))
     wait_equal(counts, [SIZE] * EARLY + [0] * 4)
+
+    def has_writers_after_a_burst() -> bool:
+        """They start in a turn that reads from several feeds."""
+        kestrel.process.send_signal(signal.SIGSTOP)
+        for feed in feeds[EARLY:]:
+            feed.send(tables.announcements(feed, range(100), per_set=2))
+        kestrel.process.send_signal(signal.SIGCONT)
+        wait_equal(counts, [SIZE] * EARLY + [100] * 4)
+        return bool(threads_named(kestrel.process.pid, "writer"))
+
+    if len(os.sched_getaffinity(0)) > 1:
+        wait_for(has_writers_after_a_burst, "the writers to start")
     late = [tables.announcements(feed, range(SIZE + 10), per_set=2) for feed in feeds[EARLY:]]
     with ThreadPoolExecutor() as senders:
         list(senders.map(Speaker.send, feeds[EARLY:], late))
     wait_equal(counts, [SIZE] * EARLY + [SIZE + 10] * 4)
-    assert threads_named(kestrel.process.pid, "writer") or len(os.sched_getaffinity(0)) == 1
 
     shown = kestrel.query("show", "route", tables.prefix(SIZE - 1))
     assert len(shown) == len(feeds)

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "core/router/flow_router.hpp"
 #include "sim/random_routes.hpp"
 #include "unit/router/busy_router.hpp"
 #include "unit/router/halving_filter.hpp"
@@ -62,6 +63,7 @@ class WideRouter {
   void connect(std::uint32_t neighbor) {
     Open open = stage.usual_open(neighbor);
     open.families = {true, false};
+    open.flowspec = {true, false};
     if (neighbor == providers - 1)
       open.restart = {.time = 120, .families = {true, false}, .forwarding = {true, false}};
     lines[neighbor] = stage.establish(neighbor, open);
@@ -296,6 +298,69 @@ TEST(Intake, NoRouteThatANewPolicyRejectsIsAnnouncedAfterIt) {
   } while (!router.stage.router.is_settled());
   EXPECT_EQ(std::ranges::count_if(router.held() | std::views::values, is_customers),
             table_size / 2);
+}
+
+// Some of the customer's routes wait in the intake, and some for a job, when `end` takes them away.
+void expect_no_route_to_appear_after(const std::function<void(WideRouter&, std::uint32_t)>& end) {
+  WideRouter router;
+  const std::uint32_t customer = providers;
+  router.begin_table(customer);
+  const auto in_use = [&] {
+    return std::ranges::count_if(router.held() | std::views::values, [&](const Attributes& route) {
+      return route.path.at(1) == Asn{customer + 1};
+    });
+  };
+  router.read_all(customer, table_of(customer, 4000, 4).bytes());
+  ASSERT_FALSE(router.stage.router.rib().import_jobs().empty());
+  std::ptrdiff_t before = in_use();
+  ASSERT_LT(before, table_size / 2);
+  const Slot slot = router.its(customer).slot();
+  end(router, customer);
+  for (int turn = 0; turn < 100; ++turn) {
+    router.take_turn(100ms);
+    const std::ptrdiff_t after = in_use();
+    ASSERT_LE(after, std::exchange(before, after));
+  }
+  EXPECT_EQ(before, 0);
+  EXPECT_EQ(router.stage.router.rib().table().sources[slot].received, 0);
+}
+
+TEST(Intake, NoRouteAppearsAfterItsWithdrawal) {
+  expect_no_route_to_appear_after([](WideRouter& router, std::uint32_t neighbor) {
+    Buffer all;
+    encode_withdrawals({Family::ipv4, BusyRouter::nlri_of(0, table_size).bytes()}, all);
+    router.read_all(neighbor, all.bytes());
+  });
+}
+
+TEST(Intake, NoRouteAppearsAfterItsSessionIsLost) {
+  expect_no_route_to_appear_after(&WideRouter::lose);
+}
+
+TEST(Intake, AFlowSpecRuleAmidATableIsKeptAndBecomesValidWithItsRoute) {
+  const std::uint32_t customer = providers;
+  Config config = usual_config();
+  config.neighbors[customer].session.flowspec = true;
+  WideRouter router{config};
+  router.begin_table(customer, table_size / 2);
+
+  const std::vector<std::uint8_t> rule{0,    0,  0,  27,                               // lengths
+                                       0x40, 1,  1,  0,                                // ORIGIN
+                                       0x40, 2,  6,  2,  1,  0,   0, 0, customer + 1,  // AS_PATH
+                                       0x80, 14, 11, 0,  1,  133, 0, 0,  // MP_REACH_NLRI
+                                       5,    1,  24, 10, 64, 0};         // towards 10.64.0.0/24
+  Buffer updates = table_of(customer, 400);
+  ScriptedRouter::append_message(MessageType::update, rule, updates);
+  updates.append(table_of(customer).bytes());
+  router.read_all(customer, updates.bytes());
+  const flow::RuleTable::Entries& rules = router.stage.router.flows()->table().entries();
+  ASSERT_TRUE(rules.empty()) << "it did not wait for a job";
+
+  router.take_turn();
+  ASSERT_EQ(rules.size(), 1);
+  EXPECT_FALSE(rules.begin()->second.is_used);
+  router.stage.run();
+  EXPECT_TRUE(rules.begin()->second.is_used);
 }
 
 TEST(Intake, NothingWaitsWhileMemoryIsScarce) {
