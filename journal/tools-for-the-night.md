@@ -26,6 +26,7 @@ The mesh had 150 daemons on two cores, the realistic table of 900,000 prefixes, 
 | the median daemon's memory, KiB | 19,302–19,462 | 19,321–19,444 |
 
 The first returns looked a fifth dearer, so the longer runs and a profile followed. None of the profile's 48,903 samples was in the new code, which runs only when a session ends.
+Six more runs of each in turn, with 100 daemons and 24 repairs of each kind, showed no difference. Until clean, a reset took 0.747 CPU seconds before and 0.749 after, and a return 1.256 and 1.252. The standard errors were 0.02 and 0.03.
 
 ## doctor waits, and keeps no timers
 
@@ -33,7 +34,7 @@ Just after a start, a reload, an `enable` or an upgrade, a session is down and a
 Instead a finding can be marked as one that may pass, and `doctor` looks again for up to 5 s. The same two looks measure a slow reader's pace. All 150 daemons of the mesh above had no finding just after the carrier's return.
 
 **A wrong first design:** any prefix with eight restless seconds was an `oscillating_prefix`. The Internet always has some, so no router with a full table would ever have been healthy.
-A distant prefix must now have a part in a tenth of all setbacks. That share is a guess, and has not been tried on a live feed.
+Asking a distant prefix for a part in a tenth of all setbacks [failed on real feeds too](bugs/1250-doctor-blamed-the-internet.md). It now counts only if nearly nothing else changes.
 In a dispute wheel of three providers, with 1 or 2,000 prefixes, providers and their customer named a prefix after 9 to 18 s. The control without a wheel stayed silent.
 
 **A wrong remedy:** beside BIRD, a path that dropped large packets was reported as `flapping_link`, with advice to check the cables, since only Kestrels answer large probes.
