@@ -131,7 +131,7 @@ bool Order::prolong_spell() {
 void Order::note_input(Slot slot, std::size_t bytes) {
   if (bytes < bytes_of_progress || slot >= parties_.size() || !parties_[slot].was_busy) return;
   const Duration lateness = std::max(parties_[slot].busy_since - closed_at_, Duration{});
-  const Instant until = now_ + lull * stretch() - lateness;
+  const Instant until = now_ + lull * sizes_.stretch - lateness;
   Excuse& excuse = excuses_.at(excuses_[0].slot == slot ? 0 : 1);
   if (until > excuse.until) excuse = {slot, until};
   if (excuses_[1].until > excuses_[0].until) std::swap(excuses_[0], excuses_[1]);
@@ -199,15 +199,12 @@ Instant Order::charged_from(Slot slot) const {
 
 Instant Order::end_of_wait(Slot slot) const {
   if (now_ < rests_until_ || parties_[slot].is_given_up) return now_;
-  return charged_from(slot) + parties_[slot].patience.left() * stretch();
+  return charged_from(slot) + parties_[slot].patience.left() * sizes_.stretch;
 }
 
 void Order::charge(Slot slot) {
-  parties_[slot].patience.spend(std::max(now_ - charged_from(slot), Duration{}) / stretch());
+  parties_[slot].patience.spend(std::max(now_ - charged_from(slot), Duration{}) / sizes_.stretch);
 }
-
-// Two neighbors can excuse each other for ever, so after this we wait for nobody for a while.
-Duration Order::longest_wait() const { return (has_losses_ ? Sizes{} : sizes_).longest_wait; }
 
 Instant Order::review_gathering() {
   if (gathering_ == done) return never;
@@ -222,7 +219,8 @@ Instant Order::review_gathering() {
 
 Instant Order::run(bool is_decided) {
   if (!may_owe_markers_) return never;
-  if (is_waiting() && now_ >= waiting_since_ + longest_wait())
+  // Two neighbors can excuse each other for ever, so after this we wait for nobody for a while.
+  if (is_waiting() && now_ >= waiting_since_ + sizes_.longest_wait)
     waiting_since_ = rests_until_ = now_ + time_to_return;
   Instant due = review_gathering();
   Stage closed = gathering_;
@@ -244,7 +242,7 @@ Instant Order::run(bool is_decided) {
   last_run_ = now_;
   close(closed, from_outside);
   if (is_waiting()) waited_at_ = now_;
-  if (closed != done) due = std::min(due, waiting_since_ + longest_wait());
+  if (closed != done) due = std::min(due, waiting_since_ + sizes_.longest_wait);
   if (is_decided) std::tie(closed_, closed_from_outside_) = std::pair{closed, from_outside};
   review_debts();
   return due;
@@ -309,7 +307,7 @@ Order::Exchange Order::exchange_with(Slot slot) const {
   const Party& party = parties_.at(slot);
   Patience patience = party.patience;
   if (party.is_given_up) patience.spend(most_patience);
-  is_busy(slot) ? patience.spend(std::max(now_ - charged_from(slot), Duration{}) / stretch())
+  is_busy(slot) ? patience.spend(std::max(now_ - charged_from(slot), Duration{}) / sizes_.stretch)
                 : patience.rest(now_ - party.changed_at);
   return {party.heard, party.told, most_patience - patience.left()};
 }

@@ -299,6 +299,12 @@ void Waits::wake_overdue() {
       if (second > searched && second <= second_) wake(row);
     };
     renew(row, deadlines_[row]);
+    // Only on an overloaded host does a wave last so long, and there the news is seconds under way.
+    if (is_gated_ && deadlines_[row].second <= soon && holds_.cause(row) == Holds::Cause::none &&
+        !is_pressing(row) && has_stale_holders(row) && !works(row, deadlines_[row].held)) {
+      limit_by_doubt(row, second_);
+      wake(row);
+    }
     wake_at(deadlines_[row].second);
     wake_at(deadline_of_doubt(row));
     for (Cohort& cohort : cohorts_.of(row)) {

@@ -167,8 +167,8 @@ TEST(Order, StandardBgpHasNoMarkers) {
 
 // A carrier with three customers and a provider, behind which is a reader.
 struct Carrier : testing::Test {
-  explicit Carrier(std::size_t large = 8)
-      : net{Seed{3}, {.temper = {.sizes = Order::Sizes{.large = large, .round_trips = 0}}}} {
+  explicit Carrier(std::size_t large = 8) : Carrier{Order::Sizes{.large = large, .round_trips = 0}} {}
+  explicit Carrier(Order::Sizes sizes) : net{Seed{3}, {.temper = {.sizes = sizes}}} {
     for (const RouterIndex customer : {shop, left, right}) net.sell_transit(carrier, customer);
     net.sell_transit(top, carrier);
     net.sell_transit(top, reader);
@@ -273,6 +273,26 @@ TEST_F(Carrier, ADeadlinePassesGatesThatTwoNeighborsKeepClosed) {
   const Duration took = time_until([&] { return !net.route(top, prefix_of(shop, 1)); });
   EXPECT_GT(took, 2s);
   EXPECT_LE(took, 5s);
+}
+
+struct CarrierOnAPackedHost : Carrier {
+  CarrierOnAPackedHost() : Carrier{sizes()} {}
+
+  static Order::Sizes sizes() {
+    Order::Sizes sizes = Order::Sizes::on_a_packed_host();
+    sizes.large = 8;
+    return sizes;
+  }
+};
+
+TEST_F(CarrierOnAPackedHost, AWithdrawalWaitsNoLongerThanOnOtherHosts) {
+  announce_many(shop);
+  net.settle();
+  keep_gates_closed();
+  for (unsigned number = 1; number <= 40; ++number) net.withdraw(shop, prefix_of(shop, number));
+
+  EXPECT_THAT(time_until([&] { return !net.route(top, prefix_of(shop, 1)); }),
+              AllOf(Gt(2s), Le(10s)));
 }
 
 TEST_F(Carrier, NewRoutesPassGatesThatTwoNeighborsKeepClosed) {

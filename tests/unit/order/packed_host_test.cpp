@@ -45,8 +45,24 @@ TEST_F(OrderOnAPackedHost, GoodNewsWaitsTenSecondsForASilentNeighbor) {
   EXPECT_EQ(wait_for({.stage = Stage::up}), 10s);
 }
 
-TEST_F(OrderOnAPackedHost, LossesWaitNoLongerThanElsewhere) {
-  EXPECT_EQ(wait_for({.stage = Stage::up, .has_losses = true}), 1s);
+TEST_F(OrderOnAPackedHost, SoDoesAWaveWithLosses) {
+  EXPECT_EQ(wait_for({.stage = Stage::up, .has_losses = true}), 10s);
+}
+
+TEST_F(OrderOnAPackedHost, ALossThatJoinsALongWaveDoesNotBreakItUp) {
+  constexpr Slot other = 3;
+  order.add(other, Relationship::customer);
+  order.hear(customer, {.stage = Stage::up});
+  order.hear(other, {.stage = Stage::up});
+  for (int second = 0; second < 15; ++second) {
+    order.set_time(now += 1s);
+    for (const Slot slot : {customer, other}) order.note_input(slot, 1000);
+    order.run(true);
+  }
+  order.hear(other, {.stage = Stage::up, .has_losses = true});
+  order.run(true);
+  EXPECT_TRUE(order.is_waiting());
+  EXPECT_EQ(order.give_ups(), 0);
 }
 
 }  // namespace
