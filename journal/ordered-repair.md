@@ -385,7 +385,7 @@ Cells are seconds, and then millions of messages. Promise 2 allows 14 s.
 | and with early routes held, and rule 6's pauses | 2 | 48–50; 21–23 | 28–31; 7.9–8.4 | 30–32; 13–14 | 31–44 | in time |
 | and with early routes held, and holds in place of the wave's word | 1 | 37; 19 | 28; 8.4 | 32; 14 | 37 | **23.8** |
 
-These waves outlast the limit of 10 s, and so likely fall apart. The late routes that were listed were all at one router with 40 sessions.
+These waves outlast their bounds and fall apart, which [has since been traced and mended](waves-under-overload.md). The late routes that were listed were all at one router with 40 sessions.
 The fourth row is the one to try next. It was not taken, since its two runs say little, and pauses cost the dense mesh much in the first form.
 
 **Rule 6 stays.** Standard BGP has no waves, and [broke promise 2 without it](giving-way.md#the-result) among 1,000 daemons.

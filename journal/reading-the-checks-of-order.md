@@ -50,7 +50,20 @@ Each of these faults was planted in the router, which then ran 100 seeds and the
 | answers pass stopped news | 0 | 1 |
 | a waiting row's next change passes | 0 | 0, and 1 with the new `ARouteThatWaitsTakesItsNextChangeAlong` |
 
-That reader also made two changes to the monitor, each of which excuses slightly more. Nobody else has read them.
+That reader also made two changes to the monitor, each of which excuses slightly more.
 
 - A message that holds both a wave's routes and others now counts towards a large change. The router counted those others and the monitor did not, so `campaign --first 91001240` failed without cause.
 - The time to gather allows for the round trip of a neighbor whose session has just ended, as in `campaign --features --first 91023248`.
+
+## That reader's own changes
+
+A third model read these four, and planted no faults. **All may stay.**
+
+| change | verdict |
+| --- | --- |
+| The monitor counts the routes of a mixed message towards a large change | Slightly looser, and needed. It also counts that message's routes of the wave, which the router does not. So it may excuse an unrelated change that follows a mixed message within 2.5 s. It excuses only waits, and only while markers show a wave |
+| The time to gather allows for the longest round trip of any configured neighbor | Slightly looser than the fault required, since a neighbor that was never up counts too. The excess is three of that link's round trips |
+| The paused daemon's test sends the other routes as a wave | Stricter, since they now meet the gate. It waits for a condition, so it would miss a wait of 10 s in place of 2. `ABusyNeighborThatIsPausedCostsAtMostTwoSeconds` checks that bound |
+| The aggregate's specifics come from a busy customer | Stricter. The last assertion is the same, and the specifics are now behind a gate when the condition goes |
+
+`LossesWaitNoLongerThanElsewhere` became `SoDoesAWaveWithLosses`, which asserts the opposite, because [the rule changed](waves-under-overload.md). `WithoutOverloadNobodyIsWaitedForLongerThanElsewhere` and `AWithdrawalWaitsNoLongerThanOnOtherHosts` take its place. Nobody else has read that change.

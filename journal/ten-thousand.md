@@ -36,7 +36,7 @@ A host is *packed* if it has over 85 Kestrels for each core. It then has other s
 
 The count would cost the square of the mesh. So it begins with the number of all processes, which is the link count of `/proc`, and stops once too few are left.
 **This is a switch on the host's load, which the order was designed to do without,** and it lengthens the bound for one stuck neighbor from 2 s to 19. Better would be a patience that follows from what the daemon measures, or from the wave's size. No such rule has been tried.
-The 85 is not derived. It lies between the 75 for which the order was tuned and the 95 of the emptiest machine here. **Whether 75 would gain too was not measured.**
+The 85 is not derived. It lies between the 75 for which the order was tuned and the 95 of the emptiest machine here. It turned out that 75 gains as much, so patience now [follows a measured overload](waves-under-overload.md), for losses too.
 
 ## Each change alone
 

@@ -26,12 +26,17 @@ class Order {
     // A wave may take so many, so large changes start one only once they have kept coming for as
     // long. A repair that is over by then has gone faster without (journal/ordered-repair.md).
     unsigned round_trips = 100;
-    unsigned stretch = 1;                 // of the patience for a neighbor, in a wave of good news
-    Duration longest_wait = Seconds{10};  // likewise
+    unsigned stretch = 1;  // of the patience for a neighbor
+    Duration longest_wait = Seconds{10};
 
     // There a router decides few rows in a second, and is seconds late with each step. Round trips
     // no longer count, but each small table that goes alone costs every router a turn.
-    static constexpr Sizes on_a_packed_host() { return {64, 0, 0, 10, Seconds{45}}; }
+    static constexpr Sizes on_a_packed_host() { return {64, 0, 0}; }
+    // There the routers before us are waiting for a core. A wave that is given up half way costs
+    // more than none (journal/waves-under-overload.md).
+    [[nodiscard]] constexpr Sizes under_overload() const {
+      return {large, large_first_table, round_trips, 10, Seconds{45}};
+    }
   };
   struct Transfer {
     std::size_t rows = 0;
@@ -187,8 +192,6 @@ class Order {
 
   [[nodiscard]] Stage closed_by(const Party& party) const;
   [[nodiscard]] Stage closed_for(const Party& party) const;
-  [[nodiscard]] unsigned stretch() const { return has_losses_ ? 1 : sizes_.stretch; }
-  [[nodiscard]] Duration longest_wait() const;
   [[nodiscard]] Instant charged_from(Slot slot) const;
   [[nodiscard]] Instant end_of_wait(Slot slot) const;
   void charge(Slot slot);

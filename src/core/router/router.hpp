@@ -58,6 +58,7 @@ class Router {
   Instant run(Instant now);
   // A driver that shares its processors tells this how long it has waited for them.
   Crowding& crowding() { return parts_.rib.exporter().waits().crowding(); }
+  void set_order_sizes(Order::Sizes sizes) { parts_.rib.exporter().order().set_sizes(sizes); }
 
   // No input, decision or output is pending.
   [[nodiscard]] bool is_settled() const;

@@ -20,17 +20,19 @@ std::string name_of_process(const std::filesystem::path& folder) {
 
 // Linux gives /proc a link for each.
 std::int64_t most_processes() {
-  struct stat folder{};
+  struct stat folder {};
   return stat("/proc", &folder) == 0 ? static_cast<std::int64_t>(folder.st_nlink) : 0;
 }
 
 }  // namespace
 
-bool has_more_namesakes_on_a_core_than(int most) {
+bool has_more_namesakes_on_a_core_than(int most, Census census) {
   cpu_set_t ours{};
   if (sched_getaffinity(0, sizeof(ours), &ours) != 0) return false;
   const std::string own_name = name_of_process("/proc/self");
   int room = most * CPU_COUNT(&ours);
+  const int stride = census == Census::rough ? (CPU_COUNT(&ours) + 1) / 2 : 1;
+  int sharers = 0;
   // The count ends once too few are left to fill the room, or a large mesh would cost its square.
   std::int64_t uncounted = most_processes();
   std::error_code error;
@@ -43,7 +45,8 @@ bool has_more_namesakes_on_a_core_than(int most) {
     --uncounted;
     if (sched_getaffinity(id, sizeof(shared), &shared) != 0) continue;
     CPU_AND(&shared, &shared, &ours);
-    if (CPU_COUNT(&shared) > 0 && name_of_process(entry->path()) == own_name) --room;
+    if (CPU_COUNT(&shared) == 0 || ++sharers % stride != 0) continue;
+    if (name_of_process(entry->path()) == own_name) room -= stride;
   }
   return room < 0;
 }

@@ -4,6 +4,8 @@ namespace kestrel {
 
 // Whether more than so many processes of our name may run on each of our processors, on average.
 // On a host with that many, it reads the list of all processes, so call it rarely.
-bool has_more_namesakes_on_a_core_than(int most);
+// A rough count reads the names of only a sample, which is no larger on a host with more cores.
+enum class Census : bool { exact, rough };
+bool has_more_namesakes_on_a_core_than(int most, Census census = Census::exact);
 
 }  // namespace kestrel

@@ -15,6 +15,7 @@
 #include "shell/kestreld/heap.hpp"
 #include "shell/kestreld/kernel_link.hpp"
 #include "shell/kestreld/listeners.hpp"
+#include "shell/kestreld/overload.hpp"
 #include "shell/kestreld/packing.hpp"
 #include "shell/kestreld/reloader.hpp"
 #include "shell/kestreld/tcp_host.hpp"
@@ -54,7 +55,7 @@ class Daemon {
   [[nodiscard]] std::unique_ptr<control::Server> serve_read_only(const Config& config,
                                                                  std::optional<int> inherited = {});
   void enforce_filters(const Config& config);
-  void set_packed(bool is_packed);
+  void sample_load(Instant now);
   void take_turn(Instant latest);
   [[nodiscard]] bool will_restart_gracefully();
   [[nodiscard]] bool drain();
@@ -84,7 +85,8 @@ class Daemon {
                      handover_};
   BfdLink bfd_{loop_, router_, links_, host_};
   control::EnforcerSlot enforcer_;
-  Packing packing_{loop_, std::bind_front(&Daemon::set_packed, this)};
+  Packing packing_{loop_, std::bind_front(&BfdLink::set_packed, &bfd_)};
+  Overload overload_;
   Discovery discovery_{loop_, router_, view_};
   rpki::RoaFeed roa_feed_{loop_, [this](auto roas) { router_.set_roas(std::move(roas)); },
                           [this] { return router_.output().is_applying_roas(); }};

@@ -20,7 +20,7 @@ void Packing::count() {
   pause_ = is_packed ? longest_pause : std::min(4 * pause_, longest_pause);
   timer_.set(Clock::now() + pause_);
   if (std::exchange(is_packed_, is_packed) == is_packed) return;
-  log_line(is_packed ? "the host is packed with Kestrels, so BFD rests and waves get more time"
+  log_line(is_packed ? "the host is packed with Kestrels, so BFD rests and waves start sooner"
                      : "the host is no longer packed with Kestrels");
   changed_(is_packed);
 }

@@ -15,6 +15,8 @@ class Packing {
   // `changed` is called from the loop, and not for a host that is never packed.
   Packing(EventLoop& loop, std::function<void(bool is_packed)> changed);
 
+  [[nodiscard]] bool is_packed() const { return is_packed_; }
+
  private:
   void count();
 

@@ -167,7 +167,8 @@ TEST(Order, StandardBgpHasNoMarkers) {
 
 // A carrier with three customers and a provider, behind which is a reader.
 struct Carrier : testing::Test {
-  explicit Carrier(std::size_t large = 8) : Carrier{Order::Sizes{.large = large, .round_trips = 0}} {}
+  explicit Carrier(std::size_t large = 8)
+      : Carrier{Order::Sizes{.large = large, .round_trips = 0}} {}
   explicit Carrier(Order::Sizes sizes) : net{Seed{3}, {.temper = {.sizes = sizes}}} {
     for (const RouterIndex customer : {shop, left, right}) net.sell_transit(carrier, customer);
     net.sell_transit(top, carrier);
@@ -275,17 +276,16 @@ TEST_F(Carrier, ADeadlinePassesGatesThatTwoNeighborsKeepClosed) {
   EXPECT_LE(took, 5s);
 }
 
-struct CarrierOnAPackedHost : Carrier {
-  CarrierOnAPackedHost() : Carrier{sizes()} {}
-
-  static Order::Sizes sizes() {
-    Order::Sizes sizes = Order::Sizes::on_a_packed_host();
-    sizes.large = 8;
-    return sizes;
-  }
+struct OverloadedCarrier : Carrier {
+  OverloadedCarrier() : Carrier{Order::Sizes{.large = 8, .round_trips = 0}.under_overload()} {}
 };
 
-TEST_F(CarrierOnAPackedHost, AWithdrawalWaitsNoLongerThanOnOtherHosts) {
+TEST_F(OverloadedCarrier, NewRoutesWaitForAWaveThatLastsLong) {
+  keep_gates_closed();
+  EXPECT_THAT(time_for_many(shop), AllOf(Gt(15s), Le(45s)));
+}
+
+TEST_F(OverloadedCarrier, AWithdrawalWaitsNoLongerThanOnOtherHosts) {
   announce_many(shop);
   net.settle();
   keep_gates_closed();

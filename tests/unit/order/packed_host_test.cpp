@@ -12,7 +12,7 @@ constexpr Slot provider = 2;
 
 struct OrderOnAPackedHost : testing::Test {
   OrderOnAPackedHost() {
-    order.set_sizes(Order::Sizes::on_a_packed_host());
+    order.set_sizes(Order::Sizes::on_a_packed_host().under_overload());
     order.set_time(now);
     order.note_round_trip(40ms);
     order.add(customer, Relationship::customer);
@@ -47,6 +47,11 @@ TEST_F(OrderOnAPackedHost, GoodNewsWaitsTenSecondsForASilentNeighbor) {
 
 TEST_F(OrderOnAPackedHost, SoDoesAWaveWithLosses) {
   EXPECT_EQ(wait_for({.stage = Stage::up, .has_losses = true}), 10s);
+}
+
+TEST_F(OrderOnAPackedHost, WithoutOverloadNobodyIsWaitedForLongerThanElsewhere) {
+  order.set_sizes(Order::Sizes::on_a_packed_host());
+  EXPECT_EQ(wait_for({.stage = Stage::up}), 1s);
 }
 
 TEST_F(OrderOnAPackedHost, ALossThatJoinsALongWaveDoesNotBreakItUp) {
