@@ -66,4 +66,4 @@ A third model read these four, and planted no faults. **All may stay.**
 | The paused daemon's test sends the other routes as a wave | Stricter, since they now meet the gate. It waits for a condition, so it would miss a wait of 10 s in place of 2. `ABusyNeighborThatIsPausedCostsAtMostTwoSeconds` checks that bound |
 | The aggregate's specifics come from a busy customer | Stricter. The last assertion is the same, and the specifics are now behind a gate when the condition goes |
 
-`LossesWaitNoLongerThanElsewhere` became `SoDoesAWaveWithLosses`, which asserts the opposite, because [the rule changed](waves-under-overload.md). `WithoutOverloadNobodyIsWaitedForLongerThanElsewhere` and `AWithdrawalWaitsNoLongerThanOnOtherHosts` take its place. Nobody else has read that change.
+`LossesWaitNoLongerThanElsewhere` became `SoDoesAWaveWithLosses`, which asserts the opposite, because [the rule changed](waves-under-overload.md). `WithoutOverloadNobodyIsWaitedForLongerThanElsewhere` and `AWithdrawalWaitsNoLongerThanOnOtherHosts` take its place. The monitor's 2 s for a busy neighbor now grow with the router's `stretch`, which is 1 in every campaign. Nobody else has read those two changes.

@@ -6,9 +6,12 @@
 namespace kestrel::sim {
 namespace {
 
-constexpr Duration cost_of_a_busy_neighbor = Seconds{2};
 constexpr Duration memory_of_a_large_change = Milliseconds{2500};
 constexpr Duration longest_gathering = Milliseconds{100};
+
+Duration cost_of_a_busy_neighbor(const Router& router) {
+  return Seconds{2} * router.output().order().sizes().stretch;
+}
 
 }  // namespace
 
@@ -67,7 +70,7 @@ void Monitor::excuse_others(const Transcript& delivering) const {
     Transcript& in = session.socket->in().transcript;
     const Instant since = std::max(in.heard_busy_at, in.excused_until);
     if (&in == &delivering || in.heard_busy_at <= in.heard_done_at ||
-        now > since + cost_of_a_busy_neighbor + worst_lag_)
+        now > since + cost_of_a_busy_neighbor(router_) + worst_lag_)
       continue;
     const Instant began = std::max(delivering.heard_busy_at, in.heard_busy_at);
     in.excused_until = std::max(since, in.heard_busy_at + (now - began));
@@ -143,7 +146,8 @@ Instant Monitor::end_of_gates(const Prefix& prefix) const {
       std::min(now, last_change_ + longest_gathering + 3 * round_trip + 2 * worst_lag_);
   Instant end = gates_ended_at_;
   // Those whom it has told may have gone since.
-  if (now <= said_busy_at_ + cost_of_a_busy_neighbor) end = std::max(end, end_of_gathering);
+  if (now <= said_busy_at_ + cost_of_a_busy_neighbor(router_))
+    end = std::max(end, end_of_gathering);
   for (const auto& [index, session] : sessions_) {
     const Stream& out = session.socket->out;
     const Transcript& in = session.socket->in().transcript;
@@ -152,7 +156,7 @@ Instant Monitor::end_of_gates(const Prefix& prefix) const {
     if (in.heard_busy_at == Instant::min()) continue;
     const Instant since = std::max(in.heard_busy_at, in.excused_until);
     const Instant until = in.heard_busy_at > in.heard_done_at ? now : in.heard_done_at;
-    end = std::max(end, std::min(until, since + cost_of_a_busy_neighbor));
+    end = std::max(end, std::min(until, since + cost_of_a_busy_neighbor(router_)));
   }
   return gates_ended_at_ = end;
 }
