@@ -289,7 +289,8 @@ TEST_F(OverloadedCarrier, AWithdrawalWaitsNoLongerThanOnOtherHosts) {
   announce_many(shop);
   net.settle();
   keep_gates_closed();
-  for (unsigned number = 1; number <= 40; ++number) net.withdraw(shop, prefix_of(shop, number));
+  for (unsigned number = 1; number <= 40; ++number)
+    net.node(shop).withdraw(Prefix::parse(prefix_of(shop, number)).value());
 
   EXPECT_THAT(time_until([&] { return !net.route(top, prefix_of(shop, 1)); }),
               AllOf(Gt(2s), Le(10s)));
