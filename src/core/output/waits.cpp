@@ -176,12 +176,14 @@ void Waits::limit_by_failures(RowId row, std::span<const Source* const> failures
   const Source& source =
       held != OfferId::none ? table_.source_of(held) : table_.sources[staleness_of(row).source];
   const bool is_colleagues = source.relationship == Relationship::internal;
+  const bool was_pressing = deadline_of_doubt(row) <= second_;
   for (const Source* failed : failures) {
     if (failed == &source ||
         (is_colleagues && (held == OfferId::none || leaves_by(table_.offers[held], failed->asn))))
       limit_by_doubt(row,
                      second_of(std::max(failed->last_heard + longest_wave_after_a_failure, now_)));
   }
+  if (!was_pressing && deadline_of_doubt(row) <= second_) wake(row);
 }
 
 void Waits::add_cohorts(RowId row, OfferId route) {
@@ -279,11 +281,7 @@ void Waits::wake_overdue() {
   const auto failures = is_gated_ ? recent_failures() : std::vector<const Source*>{};
   waiting_.for_each([&](RowId row) {
     const Deadline deadline = deadlines_[row];
-    if (!failures.empty() && has_stale_holders(row)) {
-      const bool was_pressing = deadline_of_doubt(row) <= second_;
-      limit_by_failures(row, failures);
-      if (!was_pressing && deadline_of_doubt(row) <= second_) wake(row);
-    }
+    if (!failures.empty() && has_stale_holders(row)) limit_by_failures(row, failures);
     if (has_failed(table_.source_of(deadline.held))) {
       limit_by_doubt(row, second_of(now_ + longest_hold_of_a_failover));
     } else if (!has_kernel_ && !doubted_.has(row)) {
@@ -299,6 +297,12 @@ void Waits::wake_overdue() {
       if (second > searched && second <= second_) wake(row);
     };
     renew(row, deadlines_[row]);
+    // Only on an overloaded host does a wave last so long, and there the news is seconds under way.
+    if (is_gated_ && deadlines_[row].second <= soon && holds_.cause(row) == Holds::Cause::none &&
+        !is_pressing(row) && has_stale_holders(row) && !works(row, deadlines_[row].held)) {
+      limit_by_doubt(row, second_);
+      wake(row);
+    }
     wake_at(deadlines_[row].second);
     wake_at(deadline_of_doubt(row));
     for (Cohort& cohort : cohorts_.of(row)) {
