@@ -168,7 +168,8 @@ TEST(Order, StandardBgpHasNoMarkers) {
 // A carrier with three customers and a provider, behind which is a reader.
 struct Carrier : testing::Test {
   explicit Carrier(std::size_t large = 8)
-      : net{Seed{3}, {.temper = {.sizes = Order::Sizes{.large = large, .round_trips = 0}}}} {
+      : Carrier{Order::Sizes{.large = large, .round_trips = 0}} {}
+  explicit Carrier(Order::Sizes sizes) : net{Seed{3}, {.temper = {.sizes = sizes}}} {
     for (const RouterIndex customer : {shop, left, right}) net.sell_transit(carrier, customer);
     net.sell_transit(top, carrier);
     net.sell_transit(top, reader);
@@ -273,6 +274,26 @@ TEST_F(Carrier, ADeadlinePassesGatesThatTwoNeighborsKeepClosed) {
   const Duration took = time_until([&] { return !net.route(top, prefix_of(shop, 1)); });
   EXPECT_GT(took, 2s);
   EXPECT_LE(took, 5s);
+}
+
+struct OverloadedCarrier : Carrier {
+  OverloadedCarrier() : Carrier{Order::Sizes{.large = 8, .round_trips = 0}.under_overload()} {}
+};
+
+TEST_F(OverloadedCarrier, NewRoutesWaitForAWaveThatLastsLong) {
+  keep_gates_closed();
+  EXPECT_THAT(time_for_many(shop), AllOf(Gt(15s), Le(45s)));
+}
+
+TEST_F(OverloadedCarrier, AWithdrawalWaitsNoLongerThanOnOtherHosts) {
+  announce_many(shop);
+  net.settle();
+  keep_gates_closed();
+  for (unsigned number = 1; number <= 40; ++number)
+    net.node(shop).withdraw(Prefix::parse(prefix_of(shop, number)).value());
+
+  EXPECT_THAT(time_until([&] { return !net.route(top, prefix_of(shop, 1)); }),
+              AllOf(Gt(2s), Le(10s)));
 }
 
 TEST_F(Carrier, NewRoutesPassGatesThatTwoNeighborsKeepClosed) {
