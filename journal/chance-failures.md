@@ -83,3 +83,12 @@ It now goes by the clock, and makes up for at most 50 ms. With nine tests on tha
 
 With six to nine tests to a core, that case, the `control` and `test_what_is_resent_after_the_pause_keeps_no_route_past_the_deadline` failed in both of two runs, beside tests with large tables. Run by themselves on two cores, they passed.
 The last one timed out in its own `send`, before it had checked anything. It needs 128 KiB in its socket, and Linux may not grow the buffer of so slow a sender. That is not proved either.
+
+## A run with a load average of 400
+
+The system tests ran beside several meshes and builds, and three failed. One was the daemon's fault: [1035](bugs/1035-a-pinned-daemon-takes-its-host-for-packed.md).
+
+`test_a_sibling_sees_a_drain_before_it_loses_the_route` looked at the sibling's route as soon as the daemon had settled, and found the one from before the drain. Nothing made it wait for the sibling's own reading thread.
+It now waits until that route has been replaced or withdrawn, and asserts the same of what follows.
+
+`test_a_lost_bfd_packet_and_delayed_acknowledgements_are_no_cut` saw two suspicions. Its script delays TCP by 0.25 s, and a starved script delays it by more, which is then a real silence. That is not proved, and the test is unchanged.

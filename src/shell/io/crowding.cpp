@@ -30,23 +30,25 @@ bool has_more_namesakes_on_a_core_than(int most, Census census) {
   cpu_set_t ours{};
   if (sched_getaffinity(0, sizeof(ours), &ours) != 0) return false;
   const std::string own_name = name_of_process("/proc/self");
-  int room = most * CPU_COUNT(&ours);
+  double room = most * CPU_COUNT(&ours);
   const int stride = census == Census::rough ? (CPU_COUNT(&ours) + 1) / 2 : 1;
   int sharers = 0;
   // The count ends once too few are left to fill the room, or a large mesh would cost its square.
   std::int64_t uncounted = most_processes();
   std::error_code error;
   for (std::filesystem::directory_iterator entry{"/proc", error};
-       room >= 0 && uncounted > room && entry != std::filesystem::directory_iterator{};
+       room >= 0 && uncounted > static_cast<std::int64_t>(room) &&
+       entry != std::filesystem::directory_iterator{};
        entry.increment(error)) {
     const auto id = static_cast<pid_t>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
     cpu_set_t shared{};
     if (id == 0) continue;
     --uncounted;
     if (sched_getaffinity(id, sizeof(shared), &shared) != 0) continue;
+    const double theirs = CPU_COUNT(&shared);
     CPU_AND(&shared, &shared, &ours);
     if (CPU_COUNT(&shared) == 0 || ++sharers % stride != 0) continue;
-    if (name_of_process(entry->path()) == own_name) room -= stride;
+    if (name_of_process(entry->path()) == own_name) room -= stride * CPU_COUNT(&shared) / theirs;
   }
   return room < 0;
 }

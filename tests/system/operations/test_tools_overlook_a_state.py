@@ -62,10 +62,12 @@ def test_a_sibling_sees_a_drain_before_it_loses_the_route(network: Network) -> N
     near.wait_route(PREFIX)
     customer.announce(PREFIX)
     wait_equal(near.routes, {PREFIX: (64500, 64501)})
+    undrained = near.wait_route(PREFIX)
     with ThreadPoolExecutor() as pool:
         pool.submit(kestrel.attempt, "drain", customer.address, "--wait", "8")
         wait_for(lambda: "draining" in kestrel.log(), "the drain")
         kestrel.wait_settled()
+        wait_for(lambda: near.session.routes.get(PREFIX) is not undrained, "the sibling's UPDATE")
         route = near.wait_route(PREFIX)
         kestrel.ctl("enable", customer.address)
     # It may not pass the far sibling's transit route on to its providers.
