@@ -43,6 +43,7 @@ Rows marked *niced* lack `--equal-shares`, and so lost much time to other progra
 | and 16 rows start a wave | 60; 7.5 | 16; 3.7 | 24; 6.5 | kept |
 | **this design** | 37; 7.6 | 26; 4.6 | 28; 6.5 | kept |
 | again, niced | 42; 7.5 | 41; 4.9 | 46; 6.6 | kept |
+| again, niced, on a calmer machine | 26; 7.5 | 22; 4.3 | 19; 6.5 | kept |
 
 | 150 daemons | cold start | partition | heal | promise 2 |
 | --- | --- | --- | --- | --- |
@@ -53,9 +54,10 @@ Rows marked *niced* lack `--equal-shares`, and so lost much time to other progra
 | after a wait of 0.04 s | 21; 5.5 | 14; 3.2 | 22; 5.9 | kept |
 | **this design** | 33; 6.5 | 18; 4.3 | 27; 6.6 | kept |
 | again, niced | 26; 6.4 | 18; 3.7 | **147; 25** | kept |
+| again, niced, on a calmer machine | 18; 6.3 | 15; 3.8 | 19; 7.0 | kept |
 
-This design's runs shared their cores with a run of the system tests. In the last one, BFD reset 197 sessions within six seconds as the heal was ending, and the recovery broke promise 3. Those tests likely starved the niced daemons, but that is not proved.
-Its partitions sent up to a third more messages than with the long bounds alone. The likely cause is that slower waves meet the earlier end for dead routes. The two were not measured apart.
+This design's first two runs in each table shared their cores with a run of the system tests. In one of them, BFD reset 197 sessions within six seconds as the heal was ending, and the recovery broke promise 3. Those tests likely starved the niced daemons, but that is not proved.
+Its partitions sent about a quarter to two fifths more messages than with the long bounds alone. The likely cause is that slower waves meet the earlier end for dead routes. The two were not measured apart.
 
 A dense mesh of 150 without filters sent as many messages as before: 0.4, 0.7 and 0.7 million.
 
