@@ -75,3 +75,4 @@ The routing threads' share of a resting machine was 7% before both, and 4.6% in 
 5. The one full run had a partition of 126 s against e0211dd8's 41 s, while four machines lost half their time to the hypervisor. Is the new daemon slower, does it suffer more from a slow machine, or was it only the machines?
    Three slices of ten machines run both commits in turn. Each run has one partition on healthy machines, and one while a real-time process takes 40% of one machine's cores.
 6. Why are sessions reset, and do the 10,000 survive the loss of a machine during a cut if the lab's windows are long enough? That takes one run on 50 machines.
+7. The slices show that a partition sends a third more prefixes than with e0211dd8. Is that the waves' doing? Two more slices run the newest commit in turn with one in which only tables start waves.
