@@ -76,3 +76,41 @@ The routing threads' share of a resting machine was 7% before both, and 4.6% in 
    Three slices of ten machines run both commits in turn. Each run has one partition on healthy machines, and one while a real-time process takes 40% of one machine's cores.
 6. Why are sessions reset, and do the 10,000 survive the loss of a machine during a cut if the lab's windows are long enough? That takes one run on 50 machines.
 7. The slices show that a partition sends a third more prefixes than with e0211dd8. Is that the waves' doing? Two more slices run the newest commit in turn with one in which only tables start waves.
+
+### Among 2,000 daemons
+
+Each slice has 2,000 daemons in 800 members (seed 9410, `--cut partition --rounds 2`), with windows of 130 and 60 s. Pairs are the first partition or heal, and then the one with the slowed machine.
+The hypervisor took as much from other machines at random, so the two differ little. Times are seconds, and prefixes are those sent in the partition, where 2.1 billion are the fewest.
+
+| commit | slice | cold start | partition | heal | prefixes, billions | late withdrawals | resets |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| e0211dd8 | A | 91 | 17, 18 | 24, 29 | 3.3, 3.4 | not fully checked | 0 |
+| | B | 256 | 164, 94 | 128, 60 | 5.4, 5.2 | 2,788 | 408 |
+| | C | 99 | 17, 37 | 43, 46 | 3.5, 5.5 | 1,931 | 0 |
+| 4b15e60b, without waves | B | 97 | 23, 18 | 28, 33 | 4.1, 3.3 | 48 | 0 |
+| 4a73ce26, with patience only for good news | A | 79 | 30, 24 | 18, 25 | 4.4, 4.4 | 1,082 | 0 |
+| | B | 78 | 19, 26 | 18, 20 | 4.2, 5.0 | 1 | 0 |
+| | C | 123 | 25, 29 | 17, 20 | 4.7, 5.4 | 1,454 | 0 |
+| cc4ac573, with [patience for losses too](waves-under-overload.md) | A | 94 | 20, 22 | 17, 25 | 3.1, 3.1 | 0 | 0 |
+| | C | 97 | 25, 19 | 19, 19 | 3.1, 3.1 | 0 | 0 |
+| 1c40577d, likewise | D | 87 | 17, 25 | 17, 18 | 3.1, 3.2 | 0 | 0 |
+| | E | 90 | 20, 21 | 18, 19 | 3.1, 3.1 | 0 | 0 |
+| and [only tables start waves](experiments/only-tables-start-waves.patch) | D | 105 | 20, 18 | 22, 22 | 4.5, 3.2 | 205 | 0 |
+| | E | 98 | 17, 19 | 26, 25 | 3.4, 3.2 | 80 | 2 |
+
+**The partition had become slower, by about half.** With the usual patience for losses it sent a third more prefixes than e0211dd8 did on healthy machines. The longer patience removed that excess, and only its four runs kept promise 2.
+Its partitions still take 17 to 25 s, where e0211dd8's best take 17. Heals are a third faster or more. Every cold start broke promise 3.
+
+**The collapse was the machine's doing.** In slice B, one machine lost 40 to 50% of its time throughout, and e0211dd8 failed there as the new code had among the 10,000.
+
+### Why sessions were reset
+
+Each reset that was read was an expired hold timer, or followed from one. None came from BFD. The lab counts a reset on each host that sees it.
+
+| cause | evidence |
+| --- | --- |
+| A routing thread got no core for over 30 s. The thread that stands in for it [stops after three hold times](crowded-hosts.md), to limit the harm to promise 2 | In three runs of the 10,000, the silent daemons were on the hosts whose latest keepalive was 34 to 43 s late. No host with 31 s or less was seen to fall silent there. In slice B, all 70 daemons' reports of a received expiry came from the slow machine |
+| The lab on such a machine overran its window, so its half of the links was cut or healed late | Of the 109 examples saved for the 163 resets, 107 have an end on the machine that healed 90 s late. They cannot be divided between this cause and the first |
+| Unknown, as in [bug 564](bugs/564-a-dense-start-resets-a-session.md) | One session in slice E's cold start, where no keepalive was over 21 s late |
+
+A longer cover would trade resets for dead routes, so it was not tried. [The run of the 10,000](where-the-time-goes.md#10000-daemons-with-longer-windows) answers question 6. All these runs took 66 core-hours.

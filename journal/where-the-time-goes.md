@@ -240,3 +240,29 @@ Commit 55377cc7 ran once, with seed 9161 and loss. These hosts are not packed. P
 
 **The target of 1.0 s is missed.** Returns took 1.1 to 1.9 s. No cut waited 2.4 s for a resting link any more, but detection alone takes the whole second.
 That matches the 0.9 s of silence after which a distant link counts as cut. Quick BFD is off at 12 daemons a core, and a member that is cut off cannot be a witness. The holds then take as long again.
+
+## 10,000 daemons with longer windows
+
+Commit 1c40577d, whose waves have [more patience under overload](waves-under-overload.md), ran once on the mesh with seed 9210, with windows of 230 and 110 s. The machines were not those on which e0211dd8 ran.
+The limits are the study's. No time went to disks.
+
+| event | limit, s | half | 90% | last | target | CPU-s | cores: computing / kernel / idle / stolen | a daemon waits for a core / sleeps | e0211dd8: 90%, last, CPU-s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 4 | 137 | 139 | 142 | 45 | 6,498 | 32/40/16/12 | 60/40 | 177, 195, 7,622 |
+| carrier's cut | 0.6 | 8.8 | 10.1 | 11.2 | 4 | 402 | 25/46/13/17 | 49/51 | 6.4, 7.8, 246 |
+| its return | 0.2 | 13.9 | 14.2 | 14.8 | | 306 | 13/27/48/12 | 11/89 | 7.6, 8.5, 240 |
+| partition | 1 | 50 | 52 | 54 | 12 | 2,666 | 39/40/8/13 | 65/35 | 32, 41, 1,840 |
+| heal | 0.6 | 95 | 98 | over 100 | 18 | 4,764 | 41/39/7/13 | 75/25 | 49, 54, 2,208 |
+| a machine lost during a cut | | 20 | 22 | 25 | | 898 | 29/43/12/15 | 60/39 | |
+
+**Every target is missed, and every repair took longer than with e0211dd8.** Promise 2 broke in the partition, with 282 late withdrawals of up to about 16 s, against 2,060. Promise 3 broke in the cold start and the heal, whose tables were not yet right when its window ended.
+Routers lacked routes in the partition for 12,400 router-seconds, against 5,200. At rest the median machine is 21% busy, and loses another 6% to the hypervisor.
+
+**The heal is probably a real regression at this size.** The cold start cost 26% more processor time than 092710af's, for as many messages. Even if all of that is the machines, the heal took half as long again as e0211dd8's, and no machine lost over a third of its time before the 70th second.
+In its first 45 s the cores were over 85% busy, and yet only 1.7 billion routes changed, against 16 billion in e0211dd8's first 45 s. The changes came just after the wave's limit of 45 s. What the daemons computed behind the gates was not profiled, and that is the next thing to do.
+[Among 2,000 daemons](ten-thousand.md#among-2000-daemons) a heal ends well within that limit, and is faster than before.
+
+The last routers of the cold start, the partition and the heal waited for a core. The return's waited 12 s for a hold while the cores were half idle, where 092710af's whole return took 4.2 s. The cut's waited for a session that ended by its hold timer.
+
+**The mesh survived the loss of a machine during a cut.** The machine was cut off from all others without warning, and the other 49 then passed their checks.
+Two daemons on one machine lost four healthy sessions in the cold start, when [their keepalives were up to 38 s late](ten-thousand.md#why-sessions-were-reset). One lab overran the heal's window by 24 s. It counted four more resets and all 12 false suspicions, and its examples are links of the cut member and the lost machine. It also gave the heal's last router as 139 s.
