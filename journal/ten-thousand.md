@@ -99,7 +99,7 @@ The hypervisor took as much from other machines at random, so the two differ lit
 | | E | 98 | 17, 19 | 26, 25 | 3.4, 3.2 | 80 | 2 |
 
 **The partition had become slower, by about half.** With the usual patience for losses it sent a third more prefixes than e0211dd8 did on healthy machines. The longer patience removed that excess, and only its four runs kept promise 2.
-Its partitions still take 17 to 25 s, where e0211dd8's best take 17. Heals are a third faster or more. Every cold start broke promise 3.
+Its partitions still take 17 to 25 s, where e0211dd8's best take 17. Its heals take 17 to 25 s, against 24 to 46 without the collapse. Every cold start broke promise 3.
 
 **The collapse was the machine's doing.** In slice B, one machine lost 40 to 50% of its time throughout, and e0211dd8 failed there as the new code had among the 10,000.
 
