@@ -63,7 +63,7 @@ A dense mesh of 150 without filters sent as many messages as before: 0.4, 0.7 an
 
 ## What is left
 
-- The targets of 21, 7.7 and 11 s are for 1,000 daemons on 8 cores, which was not run. Nor were the 2,400 or the 10,000.
+- The targets of 21, 7.7 and 11 s are for 1,000 daemons on 8 cores, which [misses them and can break promise 3](where-the-time-goes.md#deep-chains-break-promise-3).
 - The heal still sends 1.7 times the fewest prefixes.
 - The prototype cut the table into slices, which keep more cores busy in a deep chain. This design has none.
 - A wave that outlasts 45 s still falls apart.

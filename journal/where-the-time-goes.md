@@ -227,6 +227,50 @@ On those hosts the hypervisor took 16%, and the cold starts had not ended when t
 | partition, heal | Processor time. The repair outlasts promise 2's deadline, which opens every gate | 2,354 and 1,913 CPU-s, against about 750 and 1,100 that the targets leave. A daemon sends 35,000 messages in the partition, as many as e0211dd8 |
 | rest | One BFD packet a second and the keepalives, through tunnels | Of the 19 points, the tunnels have 10.5, the routing threads 4, the kernel's memory monitor 2.3, BFD's threads 1.8 and the lab 0.8 |
 
+## With more patience under overload
+
+Commit 1c40577d ran in turn with e0211dd8, three times each, on 32 cores of a virtual AMD EPYC. The mesh is the 2,400 above with the fresh seed 9643 and `--cut carrier,partition --brief --rounds 1`, and the same lab ran both.
+Every run kept promises 1 to 4, with no reset, false suspicion or last resort. None exercises promise 5. Memory was 45.9 to 46.2 GiB, against 46.6 to 46.7. Cells are medians for the new commit, and no time went to disks.
+
+| event | limit, s | half | 90% | last | CPU-s | cores: computing / kernel / idle / stolen | a daemon runs / waits for a core / sleeps | turns | prefixes sent / fewest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 2.98 | 14.7 | 15.4 | 15.6 | 471 | 68/27/3/2 | 1/70/29 | 244 | 5,617 / 4,368 |
+| carrier's cut | 0.07 | 1.74 | 1.96 | 2.12 | 51 | 40/32/7/18 | 1/73/26 | 98 | 727 / 509 |
+| its return | 0.07 | 0.92 | 1.00 | 1.04 | 14 | 37/13/49/1 | 1/8/91 | 32 | 637 / 509 |
+| partition | 0.46 | 4.83 | 5.32 | 5.66 | 147 | 60/23/6/4 | 1/71/29 | 172 | 3,321 / 2,522 |
+| heal | 0.46 | 4.24 | 4.38 | 4.51 | 134 | 73/22/3/0 | 1/80/19 | 149 | 5,292 / 2,522 |
+
+Brackets give the percentage of the cores that the hypervisor took.
+
+| seconds, old → new | first pair | second | third | millions of messages | target |
+| --- | --- | --- | --- | --- | --- |
+| cold start | 23.0 (2) → 20.3 (16) | 20.2 (8) → 15.0 (1) | 18.4 (4) → 15.6 (2) | 33 → 14 | 8 |
+| carrier's cut | **1.91 (1) → 2.40 (26)** | 2.69 (1) → 1.36 (0) | **1.41 (0) → 2.12 (18)** | 4.3 → 4.0 | 0.6 |
+| its return | 1.49 (1) → 1.43 (5) | **0.98 (3) → 1.04 (0)** | 0.93 (0) → 0.89 (1) | 2.4 → 2.0 | |
+| partition | 5.90 (1) → 5.66 (4) | 4.37 (0) → 3.76 (0) | **4.35 (0) → 5.66 (12)** | 26 → 25 | 1.5 |
+| heal | 7.08 (14) → 5.37 (5) | 7.26 (1) → 4.02 (0) | 7.27 (0) → 4.51 (0) | 26 → 19 | 2 |
+
+**The cold start and the heal are faster in every pair, the cut and the partition are slower in the median, and every target is missed.** The slow cuts and partitions lost more to the hypervisor than the old ones did, and the one quiet run was the fastest. So these runs show neither a gain nor a loss there.
+The cold start sent 14 million messages in all three runs, where [it sent 16 to 35 million](work-for-each-row.md) without the longer patience.
+
+The last router did 0.4 to 6 times the mean work, but never ran for more than 0.17 s. It waited for a core: 15.4 s in the cold start, 0.7 s in the cut, 2.3 s in the partition and 4.0 s in the heal. No tail exceeded 0.35 s.
+It also waited 1.2 s for detection in the cut, and 0.75 s for a redial in the return. **In the partition it waited longer for detection in every pair,** 1.9 to 3.2 s against 1.5 to 1.8. That was not traced.
+
+### Deep chains break promise 3
+
+Commit 1c40577d then ran four meshes of 1,000 daemons side by side, once, with 8 cores each. They had `--cut partition`, and the filtering chains had 100,000 prefixes.
+Cells are seconds, and then millions of messages. Promises 1, 2 and 4 held, with no reset, false suspicion or last resort.
+
+| mesh | seed | cold start | partition | heal | stolen, % | e0211dd8's seconds, on another host and seed |
+| --- | --- | --- | --- | --- | --- | --- |
+| filtering chain | 9650 | **70.5**; 35 | 62.9; 45 | 27.7; 25 | 0 to 7 | 63, 27, 56 |
+| filtering chain | 9651 | 56.7; 24 | 31.7; 19 | 37.4; 22 | 9 to 13 | the same |
+| dense | 9652 | 49.4; 6 | 17.3; 14 | 7.9; 4 | 1 to 4 | 37, 12, 8.3 |
+| chain | 9653 | **63.8**; 4 | 19.0; 8 | 16.1; 3 | 9 to 14 | 28, 11, 11 |
+
+The bold cold starts broke promise 3. **The chain without filters may be a regression,** since it took 27 to 28 s with the order's usual bounds. A wave that may last 45 s can leave cores idle in a deep chain, but idle time was not recorded.
+The host may also just have been slow. A comparison with e0211dd8 and with the rule switched off was stopped by too short a limit on its build, and remains to be made.
+
 ## A member's cut among 2,400 daemons on 100 machines
 
 Commit 55377cc7 ran once, with seed 9161 and loss. These hosts are not packed. Promises 1 to 4 held with no reset, but **17 working links were suspected.** The examples that the lab gave fall in the cold start.
