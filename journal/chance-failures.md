@@ -92,3 +92,13 @@ The system tests ran beside several meshes and builds, and three failed. One was
 It now waits until that route has been replaced or withdrawn, and asserts the same of what follows.
 
 `test_a_lost_bfd_packet_and_delayed_acknowledgements_are_no_cut` saw two suspicions. Its script delays TCP by 0.25 s, and a starved script delays it by more, which is then a real silence. That is not proved, and the test is unchanged.
+
+## Upgrades in a row, under the sanitizers
+
+`test_no_packet_session_or_route_is_lost` failed the sanitized stage of a run of CI on 1c40577d. BIRD and FRR both declared BFD down during the sixth upgrade, which paused routing for 1.28 s in place of 0.3.
+The logs' times fit a BFD thread that did not run for about 0.7 s, from before the handover began. The exec is made on that thread, so the same stall explains the long pause.
+No code on that thread waits for another, and a thread that only slept woke up to 1.07 s late on this machine whenever many of these tests started together. But nothing recorded a stall in that run, so the cause is not proved.
+It did not recur in 312 runs with about two to a core. The test is unchanged. [A silence of BFD after a reload](#a-silence-of-bfd-after-a-reload) looked the same.
+
+Three of those 312 runs failed in another way: the rehearsal "had not loaded the state after 10 s". A debugger found the forked copy waiting for a lock of AddressSanitizer's allocator, which another thread had held at the fork.
+The C library's allocator takes its locks around a fork, and GCC 12's sanitizer does not, so only sanitized builds can hang. That is not mended. The other threads would have to stand still for the fork.
