@@ -61,6 +61,63 @@ Its partitions sent about a quarter to two fifths more messages than with the lo
 
 A dense mesh of 150 without filters sent as many messages as before: 0.4, 0.7 and 0.7 million.
 
+## 1,000 daemons beside e0211dd8
+
+One cold start of a chain without filters [took 63.8 s](where-the-time-goes.md#deep-chains-break-promise-3), and this rule was suspected.
+**The rule is not the cause, but that cold start is 8 to 58% slower than e0211dd8's, by a quarter in the median.** The 63.8 s did not recur. All 44 runs below passed the lab's checks.
+
+[A script](experiments/side_by_side.py) ran four variants at once, on 8 cores each of a virtual AMD EPYC, and rotated the cores. The new daemon is 1c40577d with [switches](experiments/switches-for-waves.patch).
+
+```sh
+kestrel-lab generate chain --seed 9653 --shape chain --routers 1000 --prefixes 900000 \
+    --set-size 6.5 --heavy-tail --ipv6 0.2 --multi-origin 0.02 --churn 10 --churn-seconds 4 \
+    --cut partition --brief --rounds 1
+python3 side_by_side.py kestrel-lab OLD/kestreld chain:old chain:on chain:off chain:off-nowaves
+```
+
+Cells are the cold start's seconds, and brackets give the percentage of the cores that the hypervisor took. Rounds 1 and 7 were each the first on a new machine.
+
+| round | e0211dd8 | 1c40577d | its idle cores, % | the rule off | no waves |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 32.4 (0) | 48.6 (1) | 10 | 53.7 (0) | 40.0 (0) |
+| 2 | 27.4 (2) | 43.4 (8) | 20 | 46.9 (3) | 35.7 (3) |
+| 3 | 24.6 (1) | 33.0 (4) | 18 | 39.1 (1) | 29.1 (1) |
+| 4 | 23.3 (0) | 29.8 (0) | 17 | 43.5 (0) | 26.6 (0) |
+| 5 | 24.2 (1) | 26.9 (3) | 12 | | |
+| 6 | 22.8 (0) | 26.4 (0) | 9 | | |
+| 7 | 33.9 (1) | 42.5 (2) | 8 | | |
+| 8 | 26.9 (0) | 29.1 (0) | 6 | | |
+| 9 | 27.7 (1) | 29.9 (2) | 9 | | |
+
+The next table has medians for the chain, and each run for the dense mesh, which has `--shape dense --seed 9652`.
+
+| mesh | daemon | runs | cold start | partition | heal | millions of messages in the cold start |
+| --- | --- | --- | --- | --- | --- | --- |
+| chain | e0211dd8 | 9 | 26.9 | 13.5 | 12.0 | 7.8 |
+| chain | 1c40577d | 9 | 29.9 | 12.9 | 7.7 | 2.8 |
+| chain | the rule off | 4 | 45.2 | 20.1 | 10.1 | 13.8 |
+| chain | no waves | 4 | 32.4 | 15.0 | 14.7 | 8.0 |
+| dense | e0211dd8 | 2 | 41.6; 39.5 | 14.2; 14.7 | 9.3; 7.6 | 25 |
+| dense | 1c40577d | 2 | 33.1; 29.8 | 15.1; 12.3 | 7.1; 6.9 | 7.0 |
+| dense | the rule off | 2 | 54.9; 46.6 | 16.8; 16.2 | 6.1; 6.6 | 26 |
+
+Three things slow the chain's cold start:
+
+- **The order leaves cores idle.** They idle 6 to 20% of the time, against 1 to 3% with e0211dd8 or without waves. The lab puts 4 to 31 s of the last router's wait down to holds. The likely reason is that few routers of a deep chain have their turn at once. The gates themselves were not traced.
+- **Fewer messages save no processor time.** The new daemon sends about 60% of the prefixes, and yet uses 0.98 to 1.35 times the processor time. In both daemons the largest cost is filling the prefix index, which no order avoids. Even without waves, the new daemon uses 12 to 25% more, mostly in the kernel. That was not traced.
+- **A new machine is slow.** Its first round took about 1.4 times as long as its later ones, and the kernel had 44 to 47% of the new daemon's cores in place of about 29%. Memory that has never been touched is the likely cause. The run of 63.8 s also lost 9 to 14% to the hypervisor, so a slow host probably explains the rest of it.
+
+No small change helped the chain. These are the cold start's seconds, to compare with the same rounds above.
+
+| change | rounds | seconds |
+| --- | --- | --- |
+| the usual sizes in place of a packed host's | 5, 6 | 34.0; 24.0, and both heals were slower |
+| that, with the rule off | 5, 6 | 35.3; 32.2 |
+| a packed host skips the overload's count of daemons | 7 to 9 | 43.2; 27.7; 30.9 |
+| no count of daemons at all | 7 to 9 | 45.3; 33.6; 29.1 |
+
+So the counts, which read `/proc`, were a wrong guess. Slices of the table are the most promising way to fill the idle cores. The filtering chain was not run again.
+
 ## What is left
 
 - The targets of 21, 7.7 and 11 s are for 1,000 daemons on 8 cores, which [misses them and can break promise 3](where-the-time-goes.md#deep-chains-break-promise-3).

@@ -269,7 +269,7 @@ Cells are seconds, and then millions of messages. Promises 1, 2 and 4 held, with
 | chain | 9653 | **63.8**; 4 | 19.0; 8 | 16.1; 3 | 9 to 14 | 28, 11, 11 |
 
 The bold cold starts broke promise 3. **The chain without filters may be a regression,** since it took 27 to 28 s with the order's usual bounds. A wave that may last 45 s can leave cores idle in a deep chain, but idle time was not recorded.
-The host may also just have been slow. A comparison with e0211dd8 and with the rule switched off was stopped by too short a limit on its build, and remains to be made.
+The host may also just have been slow. [A later comparison](waves-under-overload.md#1000-daemons-beside-e0211dd8) cleared the rule, and found the cold start a quarter slower than with e0211dd8.
 
 ## A member's cut among 2,400 daemons on 100 machines
 
