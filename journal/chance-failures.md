@@ -102,3 +102,12 @@ It did not recur in 312 runs with about two to a core. The test is unchanged. [A
 
 Three of those 312 runs failed in another way: the rehearsal "had not loaded the state after 10 s". A debugger found the forked copy waiting for a lock of AddressSanitizer's allocator, which another thread had held at the fork.
 The C library's allocator takes its locks around a fork, and GCC 12's sanitizer does not, so only sanitized builds can hang. That is not mended. The other threads would have to stand still for the fork.
+
+## Six failures in one minute
+
+A run of CI on 1d1a5d67 failed six plain system tests, all within 61 s. The same code had passed that stage in the run before, and every other stage passed.
+They were both cases of `test_bfd_slowing_reload.py`, two of `test_kestrels_agree_on_a_new_port`, `test_a_program_that_hangs_is_ended_and_routing_goes_on_meanwhile` and `test_silent_at_both[two_servers-distant]`.
+Five lost a BFD session. In the sixth, the test's own script stood still for 2.2 s.
+
+That stage was then run beside a thread on each core that only slept. Those threads woke over 0.15 s late thousands of times, and up to 4 s late, with no steal in the worst cases.
+So threads do stall on that host, but what stalls them was not found, and the new code is not ruled out. No test was changed.
