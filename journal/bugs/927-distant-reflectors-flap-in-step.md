@@ -1,4 +1,4 @@
-# Two distant reflectors that each prefer the other's copy flap in step (open)
+# Two distant reflectors that each prefer the other's copy flapped in step
 
 **Found by.** A model testing the fix of [923](923-next-hop-self-spares-make-a-loop.md). It is older than that fix, but version 0.3.1 came to rest after 8 changes.
 
@@ -31,4 +31,21 @@ So an upgrade could turn a working network into a lasting loop, and the patch wa
 
 **Only thought about.** The rule could be kept to cases where the ways to the two next hops begin with different gateways. But any router further along our way to the client may follow the RFC, prefer the copy, and reach its next hop through us. A router cannot know that from its own routes.
 
-**Test.** `tests/system/routes/test_distant_reflectors_flap_in_step.py` is marked, and showed the bug in 20 of 20 runs. The test of 923 fails with the second patch, since it requires the nearer copy to win.
+**Why the first attempt failed.** Both reflectors stayed equally long, so they still moved together. It also began a stay only after a fallback, which by reading is not counted when all recipients have ADD-PATH.
+
+**Fix.** A route that is beaten by its own copy, from a reflector to which we reflect it, stays for 0.7 s, or for 2.1 s if that reflector has the lower identifier. So one moves first and takes back its copy, and the other never moves.
+The decision is unchanged, so the second attempt's loops cannot arise. A reflector of another make, or of e0211dd8, moves at once and is simply the first. The rule also covers import rules that prefer the other reflector's routes.
+
+| 200 prefixes, 0.3 s each way, one run each | changes of the best route for each prefix |
+| --- | --- |
+| two of this version, in the three cases above | 2 at one reflector and 1 at the other |
+| this version beside BIRD or e0211dd8, with either identifier | 1 |
+| two of e0211dd8, upgraded one after the other while they flap | 20, and none once the first had been upgraded |
+
+**A wrong guess.** At first the stays were 1.4 and 2.8 s with catalogs. With 0.6 s each way, the simulator then showed one round of the flap.
+
+**Cost.** A copy that is really the better route takes over up to 2.1 s later. The route that stays leads to the same exit.
+If news takes longer than the 1.4 s between the two stays, the reflectors can still move together. That was not run.
+
+**Tests.** `tests/sim/stories/reflector_copies_test.cpp` counts the changes. `tests/system/routes/test_distant_reflectors_flap_in_step.py` has lost its mark and gained the two cases with ADD-PATH.
+Without the fix, two of its three cases still flapped after 60 s in one run, and the third had come to rest by chance.

@@ -1,8 +1,8 @@
-"""Two distant reflectors that each prefer the other's copy flap in step (promise 3).
+"""Two distant reflectors that each prefer the other's copy come to rest (bug 927).
 
-They are each other's clients, export with `set_next_hop = "self"`, and are nearer to each other by
-IGP cost than to their common client. A proxy delays their session by 0.3 s each way. Each takes the
-other's copy at the same moment, takes back its own, and returns to the client's route.
+They export with `set_next_hop = "self"`, and are nearer to each other by IGP cost than to their
+common client. A proxy delays their session by 0.3 s each way. If each took the other's copy at the
+same moment, both would take back their own and return to the client's route, again and again.
 """
 
 import contextlib
@@ -13,10 +13,11 @@ import threading
 import time
 from collections.abc import Callable
 
+import pytest
+
 from harness.border import end_table
 from harness.cable import Cable
 from harness.kestrel import Kestrel
-from harness.known_bugs import known_race, symptom
 from harness.network import Network
 from harness.speaker import Speaker
 from harness.waiting import wait_equal
@@ -66,8 +67,8 @@ def start_proxy(caller: Kestrel, callee: Kestrel, delay: float) -> None:
     spawn(serve)
 
 
-@known_race("bug 927")
-def test_the_reflectors_come_to_rest(network: Network) -> None:
+@pytest.mark.parametrize("are_clients, add_path", [(True, "off"), (True, "both"), (False, "both")])
+def test_the_reflectors_come_to_rest(network: Network, are_clients: bool, add_path: str) -> None:
     *reflectors, client = routers = [Kestrel(network) for _ in range(3)]
     loopbacks = {router: f"172.16.0.{at + 1}" for at, router in enumerate(routers)}
     for router in routers:
@@ -81,7 +82,8 @@ def test_the_reflectors_come_to_rest(network: Network) -> None:
             keys = router.add_neighbor(neighbor, None, address=loopbacks[neighbor],
                                        local_address=loopbacks[router])
             if router is not client:
-                keys.update(reflector_client=True, export="self")
+                keys.update(reflector_client=are_clients or neighbor is client, export="self",
+                            add_path=add_path)
     reflectors[0].neighbors[0]["port"] = PROXY_PORT
     reflectors[1].neighbors[0]["passive"] = True
     start_proxy(reflectors[0], reflectors[1], delay=0.3)
@@ -97,10 +99,13 @@ def test_the_reflectors_come_to_rest(network: Network) -> None:
 
     customer.send(b"".join(customer.announcement([f"20.0.{n}.0/24"], [64501, 1000 + n])
                            for n in range(200)))
-    time.sleep(60)
-    before = [router.summary()["changes"] for router in reflectors]
-    print("Changes of the best route in 60 s:", before)
-    time.sleep(3)
-    after = [router.summary()["changes"] for router in reflectors]
-    with symptom():
-        assert after == before
+
+    def is_at_rest() -> bool:
+        changes = [router.summary()["changes"] for router in reflectors]
+        ways = [route["neighbor"] for router in reflectors
+                for route in router.query("show", "routes")]
+        time.sleep(3)
+        return (len(ways) == 400 and ways.count(loopbacks[client]) == 200
+                and changes == [router.summary()["changes"] for router in reflectors])
+    wait_equal(is_at_rest, True)
+    print("Changes of the best route:", [router.summary()["changes"] for router in reflectors])
