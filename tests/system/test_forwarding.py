@@ -272,7 +272,7 @@ def test_routes_do_not_outlive_the_daemon(border: Border, ending: str) -> None:
     assert whole_kernel(border) == before
 
 
-def test_routes_of_a_crash_under_the_former_defaults_go_at_the_next_start(border: Border) -> None:
+def test_routes_of_a_crash_under_another_protocol_are_cleaned(border: Border) -> None:
     border.host.ip("nexthop add id 7 via 10.0.0.99 dev eth0 protocol zebra",
                    f"route add {OTHER} nhid 7 protocol bgp metric 20")
     before = whole_kernel(border)
@@ -283,7 +283,7 @@ def test_routes_of_a_crash_under_the_former_defaults_go_at_the_next_start(border
         border.customer.wait_route(prefix)
     border.kestrel.kill()
     border.kestrel.more_config = "[fib]\n"
-    border.kestrel.start()
+    border.host.run(KESTRELD, "--config", border.kestrel.write_config(), "--clean-kernel")
     assert whole_kernel(border) == before
 
 

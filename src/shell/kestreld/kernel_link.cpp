@@ -118,8 +118,6 @@ KernelLink::Found KernelLink::adopt_routes() {
   }
   watcher_.reset();  // or it would take our removals for someone else's
   clean_kernel(*ownership_);
-  if (const auto former = router_.config().fib.and_then(kernel::place_abandoned_before_upgrade))
-    clean_kernel(kernel::Ownership{*former});
   configure(router_.config());
   return inheritance ? Found::nothing : Found::unusable;
 }

@@ -326,10 +326,4 @@ std::vector<FibConfig> abandoned_places() {
   return places;
 }
 
-std::optional<FibConfig> place_abandoned_before_upgrade(const FibConfig& config) {
-  if (config.protocol != FibConfig{}.protocol) return {};
-  const FibConfig former{.table = config.table, .protocol = RTPROT_BGP};
-  return std::ranges::count(abandoned_places(), former) > 0 ? std::optional{former} : std::nullopt;
-}
-
 }  // namespace kestrel::kernel

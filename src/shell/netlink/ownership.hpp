@@ -32,7 +32,5 @@ class Ownership {
 // The tables and protocols in which daemons that no longer run have left routes. Those are known by
 // their nexthop objects, whose ids follow from the table and the protocol.
 std::vector<FibConfig> abandoned_places();
-// The one that a release before 0.4 had with the same file, when the default protocol was 186.
-std::optional<FibConfig> place_abandoned_before_upgrade(const FibConfig& config);
 
 }  // namespace kestrel::kernel
