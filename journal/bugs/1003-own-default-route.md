@@ -12,10 +12,10 @@ The kernel never follows another router's originated default from a router that 
 Two siblings that both originated one did loop, so a default that begins at a sibling or a customer is not followed either (`test_own_routes_make_no_loops.py`).
 A first try went by the route's reach. It missed them, since such a route arrives with OTC as a provider's does.
 
+A reflector that originated one made a loop, which is [bug 1330](1330-reflectors-default-loops.md).
+
 **Still open:**
 
-- A reflector that originates a default reflects no provider's. If a client lies on its way to the border, the two loop, where e0211dd8 discarded. Nothing says which routers lie on the way, and to follow only next hops on the link would discard in networks that work.
-  With the default on a client or on the border, no packet was lost.
 - A sibling prefers it to its provider's default, since LOCAL_PREF does not cross eBGP. If we have no other, the packets of both are discarded, as at e0211dd8.
 - A router that originates one sends its colleagues no learned default. So a second such router has only its own providers' to forward by.
 

@@ -161,6 +161,7 @@ std::vector<std::string> load(Router& router, Loader& state, Instant now,
   load_received_routes(loading);
   progress.routes_known();
   finish_table(router, now);
+  router.follow_default_exits();
   load_conditional_routes(router, state, now);
   load_our_numbers(loading);
   load_flow_rules(loading);

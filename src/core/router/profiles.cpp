@@ -126,7 +126,9 @@ ImportProfile make_import_profile(const RouterSettings& router, const NeighborCo
 ExportProfile make_export_profile(const RouterSettings& router, const NeighborConfig& neighbor,
                                   const Link& link, const Agreement& agreement, bool draining) {
   const Asn asn = neighbor.session.learns_asn() ? agreement.theirs.asn : neighbor.session.asn;
-  const auto filter = bind_filter(neighbor.export_filter, router, neighbor, asn);
+  auto filter = bind_filter(neighbor.export_filter, router, neighbor, asn);
+  if (neighbor.reflector_client)
+    filter = router.default_exits.rules_for(link.remote.address, filter);
   const PerFamily<bool> path_ids = agreement.sent_with_path_ids();
   const bool hears_of_ecmp = router.config->fib && path_ids != PerFamily<bool>{};
   return {

@@ -3,6 +3,7 @@
 #include "core/config/config.hpp"
 #include "core/import/import_policy.hpp"
 #include "core/output/export_policy.hpp"
+#include "core/router/default_exits.hpp"
 #include "core/router/med_rule.hpp"
 #include "core/session/connection.hpp"
 
@@ -21,6 +22,7 @@ struct RouterSettings {
   // Adds the rule by which that neighbor gets no routes inside our aggregates.
   std::function<void(Slot, ExportProfile&)> hide_specifics{};
   PerFamily<bool> forwards{true, true};  // unless the kernel that has our routes does not
+  DefaultExits default_exits{};
 
   [[nodiscard]] Speaker self() const { return {config->asn, config->id}; }
   [[nodiscard]] Speaker self_towards(const SessionConfig& neighbor) const {

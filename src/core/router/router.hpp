@@ -107,6 +107,8 @@ class Router {
   // Null without [fib].
   [[nodiscard]] const KernelTable* kernel() const { return parts_.rib.kernel(); }
   void resend(Slot slot, Family family);
+  // True if any client's export rules may have changed.
+  bool follow_default_exits(bool has_host_changed = false);
   // For handovers, tests and checkers.
   [[nodiscard]] Rib& rib() { return parts_.rib; }
   [[nodiscard]] const Rib& rib() const { return parts_.rib; }
