@@ -63,3 +63,18 @@ The first AS must be the neighbor's, except from a route server. Otherwise one c
 
 The first version left out a malformed rule and went on, since each rule has a length. But RFC 8955 §10 defers to RFC 7606 and RFC 4760, which allow only
 resetting the session or giving up the family. A reset would let one bad rule take a neighbor's routes away again and again, so Kestrel gives up the family.
+
+## Speed
+
+These are the slowest of four runs of `python3 -m flowspec` in [the benchmarks](../bench/README.md), on two cores of a busy virtual machine with AMD EPYC processors.
+Sending and forwarding a packet took about 7 µs without rules, and varied by 1 µs.
+
+| 10,000 rules for | installed in | one more in | added to a packet |
+| --- | --- | --- | --- |
+| as many IPv4 destinations | 0.69 s | 30 ms | 1.0 µs |
+| as many IPv6 destinations | 1.00 s | 42 ms | 0.8 µs |
+| one destination, from sources of nine lengths | 0.47 s | 28 ms | 1.4 µs |
+| as many ports of one destination | 0.59 s | 346 ms | 2.6 µs |
+
+They take the daemon up to 27 MiB. Beside a million routes, a rule for a /16 is validated and installed in 0.1 s.
+Rules that share both prefixes, and whose other components overlap, cost a packet about 90 ns each. Each length of destination in use costs every packet of its family up to two lookups, of about 0.2 µs each.

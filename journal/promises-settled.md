@@ -38,4 +38,4 @@ A model then checked each against the text, the code and the bugs' files at 62c2
 | D15 | upgrading from 0.1.0 | 0.2.0's "any order" holds only for an upgrade to 0.2.0. For a later version, 0.3.0's table rules | [changelog](../CHANGELOG.md#030) |
 | D16 | one member's trouble; Python | The page now says which trouble stops the update, and installs Python | [member list](../docs/member-list.md#when-something-fails) |
 | D17 | hidden paths at a route server | No prefix is hidden, but a forbidden route's MED can reorder the others. One page now says both | [route server](../docs/route-server.md#what-a-client-gets) |
-| D18 | the mesh does not explore | It does where a withdrawal is slower than the hold, and the page now says so | [architecture](../docs/architecture.md#what-holds-by-construction) |
+| D18 | the mesh does not explore | It does where a withdrawal is slower than the hold, and the page now says so | [the core's README](../src/core/README.md#what-holds-by-construction) |

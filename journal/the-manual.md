@@ -32,3 +32,49 @@ These reasons stood only in the manual, and still hold.
 - A route server passes on no link-local next hop, because it cannot check whose that is.
 - A large route server sends no GRACEFUL_SHUTDOWN at a stop, because more than 10 million routes could not be sent in time.
 - Before Linux 6.15, sessions use CUBIC whatever the host's default, because Linux then lets a quiet session resend often between 3 and 5 s into a cut.
+
+## Cutting it by a quarter
+
+With ordered repair, FlowSpec, TCP-AO and `doctor`, the pages other than the benchmarks and the known issues had grown to 29,200 words, against 22,000 at e0211dd8.
+Each change had added its rare cases to the page that it touched. They were cut to under 21,500 words, in whole sentences:
+
+| what went | where it is now |
+| --- | --- |
+| how a mechanism decides its rare cases | the README of its folder |
+| cases that are also known issues | [that page](../docs/known-issues.md) |
+| second examples, and files that repeat one in `examples/` | a link to that file |
+| departures from the RFCs that no operator acts on | [their own entry](departures-from-the-rfcs.md) |
+| FlowSpec's timings | [its entry](flowspec.md#speed) |
+
+Moving the catalog protocol out of the manual would have saved 2,000 words, but it is a wire format that others may implement, so it stayed.
+
+Every name in code font was looked up in the source, and none was wrong. Defaults, limits and timers were compared with their constants, and agreed. Measured times were not measured again. The faults were in conditions and lists:
+
+| the manual said | the code does |
+| --- | --- |
+| The send hold time is 480 s with catalogs. | The neighbor's offer of them, in any version, is enough. |
+| Only a route server and a router with `[mrt]` never offer catalogs. | Sessions with feeds and collectors do not either. |
+| Default routes are accepted from providers, siblings and iBGP. | They are accepted from feeds too. |
+| With the baseline, a default route goes only to customers. | It goes to siblings too. |
+| Any neighbor may have `blackhole`. | Peers, siblings, feeds and collectors may not. |
+| `tcp_mss` has no default. | It is 9176, except on loopback. |
+| The margin of memory is an eighth. | It is at least 8 MiB. |
+| Five things refuse an upgrade. | A lack of open files does too, and so does other large work. |
+| All work on the table comes in slices. | Two passes of output do not. |
+
+These cases stood only in the manual, and still hold:
+
+- A full range does not forget a neighbor that is restarting gracefully.
+- With TCP-AO, each end signs with the key that the other prefers as soon as it has that key, and unanswered calls try each key in turn.
+- An upgrade keeps a session's catalog numbers and features, though it may free some numbers. Afterwards a neighbor is sent its routes again only if they differ.
+- A stop with `graceful_restart = true` is an ordinary one if the file has moved or removed `[fib]`.
+- With the default protocol, a start also removes what a crashed Kestrel 0.3 left with protocol 186.
+- A drained customer's routes stay ahead of peers' and providers' for the first wait, with preference 1 or 2 on iBGP, so that providers see the community before any withdrawal.
+- A rollback keeps drains and disables, and a neighbor that the reload closed by a lower limit may return at once. `reload --confirm` keeps the memory that the rollback needs.
+- `wait established` fails while a range whose sessions a reload ended has had none since.
+- Before an aggregate is withdrawn, its hidden specifics have up to 2 s to return. A standby route that has given way pauses for up to 2 s.
+- If a resource limit is lowered below what the daemon uses, it closes the neighbors that need more, and then those with the most routes.
+- Route server clients with `asn = "external"` or a span cannot name each other's addresses as next hops, and `remove_private_as` is an error for a client.
+- `doctor` spares pure reflectors, route servers, collectors and anycast servers its finding `not_forwarding`.
+- `kestrel-members` takes a connection that loses its `vlan_list`, just as another gains one, for a move. It makes `members.toml` as private as an overrides file with passwords.
+- `bgpdump` shows only the first 8,192 prefixes of an UPDATE.

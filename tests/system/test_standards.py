@@ -1,4 +1,4 @@
-"""The finer points of the RFCs, seen on the wire. docs/standards.md lists them all."""
+"""The finer points of the RFCs, seen on the wire. docs/standards.md lists the RFCs."""
 
 import socket
 
