@@ -101,7 +101,8 @@ No code on that thread waits for another, and a thread that only slept woke up t
 It did not recur in 312 runs with about two to a core. The test is unchanged. [A silence of BFD after a reload](#a-silence-of-bfd-after-a-reload) looked the same.
 
 Three of those 312 runs failed in another way: the rehearsal "had not loaded the state after 10 s". A debugger found the forked copy waiting for a lock of AddressSanitizer's allocator, which another thread had held at the fork.
-The C library's allocator takes its locks around a fork, and GCC 12's sanitizer does not, so only sanitized builds can hang. That is not mended. The other threads would have to stand still for the fork.
+The C library's allocator takes its locks around a fork, and GCC 12's sanitizer does not, so only sanitized builds can hang.
+Those builds now wrap `new` and `delete` in a lock that a fork takes (`tests/sanitizer`). Without it, that folder's test hung within 17 forks in each of three runs. With it, 1,000 forks passed.
 
 ## Six failures in one minute
 
@@ -110,4 +111,9 @@ They were both cases of `test_bfd_slowing_reload.py`, two of `test_kestrels_agre
 Five lost a BFD session. In the sixth, the test's own script stood still for 2.2 s.
 
 That stage was then run beside a thread on each core that only slept. Those threads woke over 0.15 s late thousands of times, and up to 4 s late, with no steal in the worst cases.
-So threads do stall on that host, but what stalls them was not found, and the new code is not ruled out. No test was changed.
+`perf record -a -g` beside the same probe found the cause. In a stall of 3.85 s, one Python process held the core, spinning in `proc_sys_compare` under `d_alloc_parallel`, on a kernel that does not preempt itself.
+Every network namespace has its own `/proc/sys/net/ipv4`, and all of those share one hash chain, with one lock taken for each entry. A lookup that misses walks the chain, and starts again if another has added to it meanwhile.
+
+That chain was long because the machine had over 2,000 dead namespaces, each kept by a socket that a killed daemon had left. That is the daemon's fault, [1036](bugs/1036-a-crash-leaves-a-socket-for-weeks.md).
+One first lookup took 2.5 to 183 ms, and 0.1 ms once the cache had been emptied. It explains why that stage got slower with each run (485, 504 and 575 s), and why it passed on a fresh machine.
+The wrong guesses were the hypervisor, the clean-up of namespaces, and the daemon's count of processes. No test was changed.

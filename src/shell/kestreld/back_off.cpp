@@ -22,7 +22,9 @@ void set_linear(int socket, bool is_linear) {
   set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, is_linear ? 1 : 0);
 }
 
+// A patient socket that outlived a crash would resend for 25 days, so closing it resets it.
 void set_patient(int socket, bool is_patient) {
+  set_option(socket, SOL_SOCKET, SO_LINGER, linger{is_patient ? 1 : 0, 0});
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
              is_patient ? std::numeric_limits<int>::max() : 0);
 }

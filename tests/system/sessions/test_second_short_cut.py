@@ -5,8 +5,6 @@ so the last test looks for its cause, on any kernel.
 """
 
 import itertools
-import os
-import socket
 import threading
 import time
 
@@ -14,14 +12,12 @@ import pytest
 
 from harness import tables
 from harness.kestrel import Kestrel
-from harness.network import LIBC, Command, Network
+from harness.network import Command, Network
 from harness.old_kernel import ON_AN_OLD_KERNEL
 from harness.peers.bird import Bird
+from harness.sockets import user_timeouts
 from harness.speaker import Speaker, start_with
 from harness.waiting import wait_for
-
-PIDFD_GETFD = 438
-TCP_USER_TIMEOUT = 18
 
 
 def churn(feed: Speaker, ended: threading.Event) -> None:
@@ -69,23 +65,6 @@ def test_second_short_cut(network: Network) -> None:
 
 def test_second_short_cut_control(network: Network) -> None:
     run(network, first_cut=False)
-
-
-def user_timeouts(kestrel: Kestrel) -> list[int]:
-    """Of the daemon's TCP connections."""
-    process, found = os.pidfd_open(kestrel.process.pid), []
-    for name in os.listdir(f"/proc/{kestrel.process.pid}/fd"):
-        copy = LIBC.syscall(PIDFD_GETFD, process, int(name), 0)
-        if copy < 0:
-            continue
-        if os.readlink(f"/proc/self/fd/{copy}").startswith("socket:"):
-            with socket.socket(fileno=os.dup(copy)) as own:
-                if own.proto == socket.IPPROTO_TCP and not own.getsockopt(socket.SOL_SOCKET,
-                                                                          socket.SO_ACCEPTCONN):
-                    found.append(own.getsockopt(socket.IPPROTO_TCP, TCP_USER_TIMEOUT))
-        os.close(copy)
-    os.close(process)
-    return found
 
 
 @pytest.mark.parametrize("kernel", [[], ON_AN_OLD_KERNEL], ids=["new", "old"])
