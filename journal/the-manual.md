@@ -48,7 +48,7 @@ Each change had added its rare cases to the page that it touched. They were cut 
 
 Moving the catalog protocol out of the manual would have saved 2,000 words, but it is a wire format that others may implement, so it stayed.
 
-Every name in code font was looked up in the source, and none was wrong. Defaults, limits and timers were compared with their constants, and agreed. Measured times were not measured again. The faults were in conditions and lists:
+Every name in code font was looked up in the source, and none was wrong. About 200 defaults, limits and timers were compared with the code, and measured times were not measured again. Ten statements were wrong or incomplete, most of them in a condition or a list:
 
 | the manual said | the code does |
 | --- | --- |
@@ -57,6 +57,7 @@ Every name in code font was looked up in the source, and none was wrong. Default
 | Default routes are accepted from providers, siblings and iBGP. | They are accepted from feeds too. |
 | With the baseline, a default route goes only to customers. | It goes to siblings too. |
 | Any neighbor may have `blackhole`. | Peers, siblings, feeds and collectors may not. |
+| The table holds 16 GiB of attributes. | It holds 134 million sets of them, and has no limit in bytes. |
 | `tcp_mss` has no default. | It is 9176, except on loopback. |
 | The margin of memory is an eighth. | It is at least 8 MiB. |
 | Five things refuse an upgrade. | A lack of open files does too, and so does other large work. |
