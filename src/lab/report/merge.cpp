@@ -29,6 +29,7 @@ void combine(Episode& whole, const Episode& part) {
   whole.last_resort_withdrawals += part.last_resort_withdrawals;
   whole.false_suspicions += part.false_suspicions;
   whole.lacked_link = std::max(whole.lacked_link, part.lacked_link);
+  whole.avoided_link = std::max(whole.avoided_link, part.avoided_link);
   append(whole.loads, part.loads);
   append(whole.holds, part.holds);
   whole.least_work.insert(part.least_work.begin(), part.least_work.end());

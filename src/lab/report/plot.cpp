@@ -114,7 +114,7 @@ std::string to_svg(const BarPlot& plot) {
   constexpr double width = 1000;
   constexpr double margin = 16;
   constexpr double left = 310;
-  constexpr double top = 112;
+  constexpr double top = 128;
   constexpr double row_height = 38;
   const double column_width = (width - left) / static_cast<double>(plot.columns.size());
   const auto y_of = [&](std::size_t row) { return top + row_height * static_cast<double>(row); };

@@ -23,7 +23,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Episode, step, label, started, checked, finis
                                    updates, prefixes_sent, fewest_updates, cpu_seconds,
                                    cpu_until_clean, harm, last_resort_withdrawals, false_suspicions,
                                    last_router, awaited, loads, last_load, holds, least_work,
-                                   lacked_link)
+                                   lacked_link, avoided_link)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Check, step, routers_expected, routers, routes, convergence,
                                    duration, probes, delivered, longest_outage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, at, updates, changes, memory)
@@ -51,6 +51,7 @@ nlohmann::json with_later_fields(nlohmann::json record) {
     episode.emplace("last_router", "");
     episode.emplace("awaited", SessionChange{});
     episode.emplace("lacked_link", 0);
+    episode.emplace("avoided_link", 0);
     episode.emplace("last_load", RouterLoad{});
     for (const char* list : {"loads", "holds", "least_work"}) {
       episode.emplace(list, nlohmann::json::array());

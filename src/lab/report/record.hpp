@@ -62,6 +62,7 @@ struct Episode {
   // For at least so many seconds, a router that went on to change routes lacked a link that it then
   // got. A suspect link returns without any change of its session, so only polls can tell.
   double lacked_link = 0;
+  double avoided_link = 0;      // likewise, until a link was no longer poor
   std::vector<HostLoad> loads;  // one for each record merged
   RouterLoad last_load;
   std::vector<Stretch> holds;                   // in which some daemon slept with work pending

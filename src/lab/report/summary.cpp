@@ -88,7 +88,9 @@ Table last_router_table(const Record& record) {
     if (episode.last_router.empty()) continue;
     const SessionChange& change = episode.awaited;
     std::string after = "its neighbors' updates alone";
-    if (change.at >= 0) {
+    if (episode.avoided_link > std::max({0.0, change.at, episode.lacked_link})) {
+      after = fmt::format("a link was still poor at {:.3f} s", episode.avoided_link);
+    } else if (change.at >= 0) {
       after = fmt::format("{}'s session with {} was {} at {:.3f} s", change.router, change.neighbor,
                           change.state, change.at);
       if (!change.reason.empty()) after += fmt::format(": {:?}", change.reason);

@@ -73,8 +73,8 @@ std::vector<TitledTable> time_tables(const Record& record) {
   Table times{{"event", "limit, s", "half", "90%", "last", "turns", "prefixes sent", "fewest", ""}};
   Table shares{{"event", "computing", "kernel", "disk", "idle", "stolen", "running", "queued",
                 "asleep", ""}};
-  Table waits{
-      {"event", "mostly", "detection", "redial", "hold", "core", "work", "unknown", "last router"}};
+  Table waits{{"event", "mostly", "detection", "redial", "penalty", "hold", "core", "work",
+               "unknown", "last router"}};
   for (const Episode& episode : record.episodes) {
     const auto use = time_use(record, episode);
     if (!use) continue;

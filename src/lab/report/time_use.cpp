@@ -71,6 +71,7 @@ Parts split_wait(const Episode& episode, unsigned cores) {
   const double detected = came_up || episode.detection < 0 ? episode.detection : episode.awaited.at;
   double detection = 0;
   double redial = 0;
+  double penalty = 0;
   double hold = 0;
   double core = 0;
   double work = 0;
@@ -93,11 +94,13 @@ Parts split_wait(const Episode& episode, unsigned cores) {
       core += slept;
     } else if (middle < redialled) {
       redial += slept;
+    } else if (middle < episode.avoided_link) {
+      penalty += slept;
     } else {
       (std::ranges::any_of(episode.holds, is_now) ? hold : unknown) += slept;
     }
   }
-  return {{"detection", detection}, {"redial", redial}, {"hold", hold},
+  return {{"detection", detection}, {"redial", redial}, {"penalty", penalty}, {"hold", hold},
           {"core", core},           {"work", work},     {"unknown", unknown}};
 }
 

@@ -11,6 +11,11 @@ constexpr double hush_seconds = 1.5;
 
 }  // namespace
 
+// A link also stops counting as poor when its session ends.
+bool has_ended_a_penalty(const Status& before, const Status& now) {
+  return now.poor < before.poor && now.established >= before.established;
+}
+
 Monitor::Monitor(EventLoop& loop, const Fleet& fleet)
     : loop_{loop}, fleet_{fleet}, daemons_(fleet.setup().scenario.routers.size()) {}
 
@@ -147,6 +152,7 @@ void Monitor::accept_status(Daemon& daemon) {
   if (now.established + before.suspect > before.established + now.suspect) {
     view.lacked_link = view.asked;
   }
+  if (has_ended_a_penalty(before, now)) view.avoided_link = view.asked;
   const auto growth = [](std::uint64_t from, std::uint64_t to) { return to - std::min(from, to); };
   totals_.changes += growth(before.changes, now.changes);
   totals_.updates_sent += growth(before.updates_sent, now.updates_sent);

@@ -8,16 +8,20 @@
 
 namespace kestrel::lab {
 
+// Whether a poor link has come back into full use between two answers.
+bool has_ended_a_penalty(const Status& before, const Status& now);
+
 // Keeps asking every daemon for its status. Each has at most one question open and its own timer,
 // so that a busy one delays no other.
 class Monitor {
  public:
   struct View {
     Status status;
-    UnixTime asked = 0;        // when the question behind `status` was put; 0 before the first
-    UnixTime active = 0;       // when it was last seen to have changed or sent something
-    bool has_settled = false;  // since then
-    UnixTime lacked_link = 0;  // the last question before it had more links in use
+    UnixTime asked = 0;         // when the question behind `status` was put; 0 before the first
+    UnixTime active = 0;        // when it was last seen to have changed or sent something
+    bool has_settled = false;   // since then
+    UnixTime lacked_link = 0;   // the last question before it had more links in use
+    UnixTime avoided_link = 0;  // and the last before a penalty ended
   };
   struct Totals {
     std::uint64_t changes = 0;

@@ -126,6 +126,9 @@ Episode Stopwatch::close_at_check(const SessionStatuses& sessions) {
     if (view.lacked_link <= last) {
       episode.lacked_link = std::max(episode.lacked_link, view.lacked_link - episode.started);
     }
+    if (view.avoided_link <= last) {
+      episode.avoided_link = std::max(episode.avoided_link, view.avoided_link - episode.started);
+    }
     time_sessions(router, last, sessions, episode);
   }
   load_meter_.end(episode, last_router,

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/report/report.hpp"
+#include "lab/run/monitor.hpp"
 
 namespace kestrel::lab::time_use_test {
 namespace {
@@ -73,6 +74,25 @@ TEST(TimeUse, ASuspectLinkThatReturnsCountsAsARedial) {
   Episode episode = idle_for_ten_seconds();
   episode.lacked_link = 6;
   EXPECT_EQ(use_of(episode).waited_for(), "redial");
+}
+
+TEST(TimeUse, ALinkThatHasReturnedButIsStillPoorCountsAsAPenalty) {
+  Episode episode = idle_for_ten_seconds();
+  episode.lacked_link = 2;
+  const Record first{.hosts = 2, .episodes = {episode}};
+  episode.avoided_link = 9;
+  const Record whole = merge_records({first, {.hosts = 2, .host = 1, .episodes = {episode}}});
+  const TimeUse use = use_of(whole.episodes.at(0));
+  EXPECT_THAT(amount(use.waits, "redial"), DoubleNear(2, 0.03));
+  EXPECT_THAT(amount(use.waits, "penalty"), DoubleNear(7, 0.03));
+  EXPECT_EQ(use.waited_for(), "penalty");
+}
+
+TEST(TimeUse, APoorLinkThatIsLostEndsNoPenalty) {
+  const Status before{.established = 3, .poor = 2};
+  EXPECT_TRUE(has_ended_a_penalty(before, {.established = 3, .poor = 1}));
+  EXPECT_FALSE(has_ended_a_penalty(before, {.established = 2, .poor = 1}));
+  EXPECT_FALSE(has_ended_a_penalty(before, before));
 }
 
 TEST(TimeUse, SessionsThatComeUpLateBehindAQueueAtEveryCoreWaitedForACore) {
