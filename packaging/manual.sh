@@ -5,7 +5,8 @@ set -euo pipefail
 output=$1
 cd "$(dirname "$0")/.."
 
-mkdir -p "$output/docs"
+mkdir -p "$output"
+cp -r docs "$output"  # with its plots
 # shellcheck disable=SC2016  # the backquotes are Markdown
 for page in README.md CHANGELOG.md docs/*.md; do
   sed -Ez 's/\]\(LICENSE\)/](copyright)/g
