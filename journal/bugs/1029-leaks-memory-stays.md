@@ -14,7 +14,18 @@ The rest never came back. A part of it is in the arrays that are kept by page, w
 | e0211dd8 | 26 | 239 | 79 |
 | with the fix | 26 | 239 | 66 |
 
-**Left:** The wait is unchanged, and within the manual's two minutes. A router cannot tell a withdrawn leak from a distant cut, so a shorter wait would make healing dearer.
+**Left:** The wait is unchanged, and within the manual's two minutes. A router cannot tell a withdrawn leak from a distant cut, so a shorter wait makes healing dearer.
 About 2 MiB stay in each router. 0.3 MiB of that is an array whose vacant entries are not all zeros, and the rest is in the heap and was not traced.
 
-**Test:** `tests/unit/base/zeroed_array_test.cpp` tests the release. No test covers the whole path.
+**The attempt at the wait.** [A patch](../experiments/shorter-memory-of-catalogs.patch) lets a catalog outlast its routes by 25 to 50 s. Its story has four simulated routers and 10,000 prefixes, and tries each case at ten phases of their clocks.
+
+| | today | with the patch |
+| --- | --- | --- |
+| the prefixes are freed after at most | 118 s | 49 s |
+| heals that fetch catalogs again, after a cut of 45 s | 0 of 10 | 5 |
+| of 60 s | 0 | 10 |
+| of 90 s | 2 | 10 |
+
+It meets the 70 s. But the heal after a cut of a minute then fetches the catalogs anew, and expired catalogs already [slow the heal of the largest exchanges](../ten-thousand.md). It was not kept.
+
+**Tests:** `tests/unit/base/zeroed_array_test.cpp` tests the release, and `TheirMemoryIsBackAboutTwoMinutesAfterTheLastRoute` in `tests/sim/stories/catalogs_test.cpp` the wait. No test measures the process's size after a leak.

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "core/import/import_policy.hpp"
+#include "core/import/own_default.hpp"
 #include "core/import/shared_catalogs.hpp"
 #include "core/policy/business_rules.hpp"
 #include "core/policy/condition_marks.hpp"
@@ -60,6 +61,28 @@ void Originator::run_slice(std::size_t rows_in_a_slice) {
   if (are_defaults_outdated()) offer_default_routes(*applied_);
   apply_batch();
   if (live_.has_changes()) follow_live_routes(most_compared);
+  if (may_originate_default_) follow_exits();
+}
+
+std::vector<std::uint32_t> Originator::reranked_default(Family family) const {
+  std::vector<std::uint32_t> offer = own_offer(Prefix::default_route(family));
+  if (!rank_own_default(offer, has_providers_default(table_, family))) offer.clear();
+  return offer;
+}
+
+bool Originator::are_exits_outdated() const {
+  return std::ranges::any_of(all_families,
+                             [this](Family family) { return !reranked_default(family).empty(); });
+}
+
+void Originator::follow_exits() {
+  for (const Family family : all_families) {
+    const std::vector<std::uint32_t> offer = reranked_default(family);
+    if (offer.empty()) continue;
+    const Prefix prefix = Prefix::default_route(family);
+    enter({&prefix, 1}, offer);
+    apply_batch();
+  }
 }
 
 void Originator::set_target(std::shared_ptr<const Config> config) {
@@ -243,6 +266,8 @@ void Originator::offer_default_routes(const Config& config) {
 }
 
 void Originator::enter(Prefixes prefixes, Offer::Words offer) {
+  may_originate_default_ |=
+      !offer.empty() && Offer{offer}.assessment().preference == own_default_preference;
   for (const Family family : all_families) {
     nlri_.clear();
     for (const Prefix& prefix : prefixes) {
@@ -303,7 +328,9 @@ std::vector<std::uint32_t> Originator::own_offer(const Prefix& prefix) const {
 }
 
 bool Originator::is_offered(const Prefix& prefix, Offer::Words offer) const {
-  return std::ranges::equal(own_offer(prefix), offer);
+  std::vector<std::uint32_t> own = own_offer(prefix);
+  if (is_default_route(prefix)) rank_own_default(own, false);
+  return std::ranges::equal(own, offer);
 }
 
 }  // namespace kestrel

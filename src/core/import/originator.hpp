@@ -19,7 +19,8 @@ class Originator {
 
   void set_target(std::shared_ptr<const Config> config);
   [[nodiscard]] bool is_busy() const {
-    return is_walking() || live_.has_changes() || has_room_again() || are_defaults_outdated();
+    return is_walking() || live_.has_changes() || has_room_again() || are_defaults_outdated() ||
+           (may_originate_default_ && are_exits_outdated());
   }
   [[nodiscard]] bool is_walking() const { return target_ || next_; }
   // Some prefixes may have gained a community that lets them out, and others have yet to go.
@@ -57,6 +58,10 @@ class Originator {
   [[nodiscard]] bool are_defaults_outdated() const {
     return follows_providers_ && provided_ != provided_families(table_.sources);
   }
+  [[nodiscard]] bool are_exits_outdated() const;
+  // Our offer for the default route, if it must be ranked anew. Otherwise it is empty.
+  [[nodiscard]] std::vector<std::uint32_t> reranked_default(Family family) const;
+  void follow_exits();
   void offer_all_again();
   void apply_batch();
   std::size_t step();
@@ -84,6 +89,7 @@ class Originator {
   Pass pass_ = Pass::cutting;
   bool cuts_catalogs_ = false;
   bool follows_providers_ = false;
+  bool may_originate_default_ = false;
   PerFamily<bool> provided_;            // as the generated default routes have it
   bool offers_all_anew_ = false;        // since that has changed
   bool has_additions_ = false;          // that an earlier pass has left for a later one

@@ -58,6 +58,7 @@ bool is_generated(Assessment assessment) {
 
 std::uint32_t usual_local_pref(Assessment assessment) {
   if (assessment.source != local_slot) return assessment.preference;
+  if (assessment.preference == own_exit_preference) return exit_local_pref;
   const bool yields = is_generated(assessment) || assessment.preference == own_default_preference;
   return yields ? 0 : own_route_preference;
 }

@@ -14,6 +14,9 @@ inline constexpr std::uint32_t own_route_preference = 400;
 // LOCAL_PREF 0, or it would displace the providers' default routes by which we forward it.
 // So does a route that stands by for a learned one.
 inline constexpr std::uint32_t own_default_preference = 0xffff'fffe;
+// The same, and its LOCAL_PREF, while we have a provider's default route (import/own_default.hpp).
+inline constexpr std::uint32_t own_exit_preference = 0xffff'fffd;
+inline constexpr std::uint32_t exit_local_pref = 3;
 
 // Beside GRACEFUL_SHUTDOWN on an internal session, in place of 0: let the route linger.
 inline constexpr std::uint32_t lingering_local_pref = 1;

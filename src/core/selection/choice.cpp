@@ -1,15 +1,21 @@
 #include "core/selection/choice.hpp"
 
+#include "core/policy/business_rules.hpp"
+
 namespace kestrel {
 namespace {
 
-// Those that we, a sibling or a customer originate. Their routers may forward by ours.
+// Those that we, a sibling or a customer originate. Their routers may forward by ours, unless
+// a colleague says that it has a provider's.
 void add_own_routes(const Contest& all, const Table& table, PrefixId prefix, Columns& columns) {
   for (Column column = 0; std::cmp_less(column, all.offers().size()); ++column) {
     const Route route{table, all.id_at(column), prefix};
     const Relationship from = route.source().relationship;
     const bool takes_ours = from == Relationship::sibling || from == Relationship::customer;
-    if (route.path().empty() || (takes_ours && route.is_senders_own())) columns.push_back(column);
+    const bool has_exit =
+        from == Relationship::internal && route.assessment().preference == exit_local_pref;
+    if ((route.path().empty() && !has_exit) || (takes_ours && route.is_senders_own()))
+      columns.push_back(column);
   }
 }
 

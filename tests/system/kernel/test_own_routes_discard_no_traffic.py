@@ -8,6 +8,7 @@ from harness.kestrel import Kestrel
 from harness.network import Network
 from harness.speaker import Speaker, start_with
 from harness.traffic import doors_taken, make_router
+from harness.upgrades import Upgradable
 from harness.waiting import wait_equal, wait_for
 
 BLOCKS = {4: ("45.10.0.0/22", "45.10.2.0/23", "45.10.3.0/24", "45.10.3.9"),
@@ -179,3 +180,36 @@ def test_a_colleague_keeps_its_providers_default(network: Network, community: st
     provider.announce(default)
     wait_gateway(far, address, provider)
     wait_gateway(near, address, far)
+
+
+@each_family
+def test_two_borders_that_originate_a_default_back_each_other_up(network: Network,
+                                                                 version: int) -> None:
+    default, _, address = DEFAULTS[version]
+    near, far = borders = [Upgradable(network, originate=[default]) for _ in range(2)]
+    first, second = (Speaker(network, 64501 + at).attach(borders[at], "provider") for at in (0, 1))
+    for one, other in ((near, far), (far, near)):
+        one.add_neighbor(other, None)
+        one.more_config = "[fib]\n"
+    for border, provider in ((near, first), (far, second)):
+        start_with(border, provider)
+        provider.announce(default)
+        end_table(provider)
+    wait_gateway(near, address, first)
+    wait_gateway(far, address, second)
+
+    second.withdraw(default)
+    wait_gateway(far, address, near)
+    for border in borders:
+        assert "No session or route would change" in border.ctl("plan", str(border.write_config()))
+        border.upgrade()
+    wait_gateway(far, address, near)
+    first.withdraw(default)
+    wait_gateway(near, address, None)
+    wait_gateway(far, address, None)
+    second.announce(default)
+    wait_gateway(near, address, far)
+
+    far.settings["originate"] = []
+    far.reload()
+    wait_equal(lambda: far.routes()[default], (second.asn,))

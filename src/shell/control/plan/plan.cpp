@@ -1,6 +1,7 @@
 #include "shell/control/plan/plan.hpp"
 
 #include "core/forecast/forecast.hpp"
+#include "core/import/own_default.hpp"
 #include "core/router/hidden_specifics.hpp"
 #include "core/router/learned_conditions.hpp"
 #include "shell/control/commands/arguments.hpp"
@@ -113,6 +114,10 @@ class Plan {
     } else if (is_default) {
       const bool has_provider = provided_families()[route.prefix.family()];
       Originator::pack_default(*candidate_->config, has_provider, words);
+    }
+    if (is_default) {
+      const Table& table = router_.rib().table();
+      rank_own_default(words, has_providers_default(table, route.prefix.family(), lost_slot()));
     }
     forecast_->add({{&route.prefix, 1}, 1, selection_.find(route.prefix), words});
   }
