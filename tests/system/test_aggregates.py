@@ -21,6 +21,7 @@ from harness.waiting import wait_equal
 
 BLOCK, PART, UNUSED = "10.244.0.0/16", "10.244.1.0/24", "10.244.2.0/24"
 STANDBY, DEFAULT = "192.0.2.0/24", "0.0.0.0/0"
+DOUBT = "Not known: whether conditional routes come or go"
 
 
 def example(containing: str) -> str:
@@ -56,6 +57,10 @@ def test_bird_gets_the_aggregate_and_its_packets_reach_the_part(network: Network
     wait_equal(lambda: doors_taken(provider.host, PART, doors), ({"customer"}, 0))
     assert doors_taken(provider.host, UNUSED, doors) == (set(), FLOWS)
     assert "hide_specifics" in kestrel.ctl("explain", PART)
+    assert DOUBT not in kestrel.ctl("plan")
+    del kestrel.neighbors[-1]
+    kestrel.write_config()
+    assert DOUBT in kestrel.ctl("plan")
 
     customer.disconnect()
     wait_holds(provider)
@@ -177,6 +182,10 @@ def test_an_inner_router_forwards_by_a_default_while_the_border_has_a_provider(
     wait_holds(bird, STANDBY, DEFAULT)
     assert bird.attributes()[DEFAULT]["local_pref"] == "0"
     assert kernel_prefixes(border.host) == {STANDBY} and not provider.routes()
+    assert DOUBT not in border.ctl("plan")
+    border.neighbors[-1]["enabled"] = False
+    border.write_config()
+    assert DOUBT in border.ctl("plan")
     provider.disconnect()
     wait_equal(lambda: gateway_to(inner.host, "9.9.9.9"), None)
     wait_holds(bird)

@@ -45,12 +45,11 @@ std::string RuleTable::objection(const RuleOffer& offer) const {
 }
 
 // RFC 4271 §9.1.2.2 and RFC 4456 §9, but a rule has no next hop, and its MED is not compared.
-bool RuleTable::is_better(const RuleOffer& one, const RuleOffer& other) const {
+bool is_preferred(const RuleOffer& one, const RuleOffer& other, std::span<const Source> sources) {
   const auto rank = [&](const RuleOffer& offer) {
-    const Source& source = selection_.sources()[offer.source];
+    const Source& source = sources[offer.source];
     const Attributes& attributes = *offer.attributes;
-    return std::tuple{!is_valid(offer),
-                      offer.source != local_slot,
+    return std::tuple{offer.source != local_slot,
                       ~offer.preference,
                       attributes.path.size(),
                       attributes.origin,
@@ -61,6 +60,11 @@ bool RuleTable::is_better(const RuleOffer& one, const RuleOffer& other) const {
                       source.port};
   };
   return rank(one) < rank(other);
+}
+
+bool RuleTable::is_better(const RuleOffer& one, const RuleOffer& other) const {
+  if (is_valid(one) != is_valid(other)) return is_valid(one);
+  return is_preferred(one, other, selection_.sources());
 }
 
 std::set<Match> RuleTable::decide() {

@@ -20,6 +20,9 @@ struct RuleOffer {
   std::optional<Claim> claim{};  // unless it is rejected, or valid whatever the routes are
 };
 
+// Between two rules that are both valid, or both not.
+bool is_preferred(const RuleOffer& one, const RuleOffer& other, std::span<const Source> sources);
+
 struct Entry {
   std::uint64_t id = 0;           // names its counter in the kernel
   std::vector<RuleOffer> offers;  // the best first

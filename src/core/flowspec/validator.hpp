@@ -19,6 +19,17 @@ struct Claim {
   auto operator<=>(const Claim&) const = default;
 };
 
+// The best route that covers a destination.
+struct Cover {
+  Prefix prefix;
+  Asn asn{};  // zero for our own
+  Slot neighbor = local_slot;
+
+  [[nodiscard]] bool allows(const Claim& claim) const {
+    return asn == claim.asn && claim.server.value_or(neighbor) == neighbor;
+  }
+};
+
 // Judges claims by the unicast table (RFC 8955 §6, RFC 9117 §4). It looks inside a destination
 // once, and from then on only at the prefixes that change.
 class Validator final : public TableObserver {
@@ -54,15 +65,6 @@ class Validator final : public TableObserver {
     Inside inside = Inside::unread;
     // The more specific prefixes that come from another AS, without empty masks.
     boost::unordered_flat_map<PageId, PrefixMask> foreign;
-  };
-  struct Cover {
-    Prefix prefix;
-    Asn asn{};  // zero for our own
-    Slot neighbor = local_slot;
-
-    [[nodiscard]] bool allows(const Claim& claim) const {
-      return asn == claim.asn && claim.server.value_or(neighbor) == neighbor;
-    }
   };
 
   [[nodiscard]] std::optional<Asn> first_as(PrefixId id) const;

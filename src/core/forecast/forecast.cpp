@@ -321,6 +321,7 @@ void Forecast::add(const Sample& sample) {
     }
     const Intake* winner = decide(sample);
     count_move(sample, alike, winner);
+    if (on_givers_) tell_givers(sample, alike, winner);
     count_exports(sample, alike, winner);
     count_kernel_routes(sample, alike, winner);
   }
@@ -408,6 +409,19 @@ void Forecast::count_move(const Sample& sample, PrefixMask prefixes, const Intak
   if (to && refused_source(sample)) unknowns_.insert(refusal_unknown);
   routes_.count(from.has_value(), to.has_value(), true, prefixes);
   for (const unsigned place : SetBits{prefixes}) on_move_(sample.prefixes[place], from, to);
+}
+
+void Forecast::tell_givers(const Sample& sample, PrefixMask prefixes, const Intake* winner) {
+  const auto giver = [&](Offer offer, const auto& path) -> std::optional<Giver> {
+    if (offer.assessment().is_from_feed) return std::nullopt;
+    return Giver{path.empty() ? Asn{} : Asn{path.front()},
+                 before_.table().neighbor_of(offer.source())};
+  };
+  const std::optional<Route> live = installed_for(sample);
+  const auto before = live ? giver(live->offer(), live->path()) : std::nullopt;
+  const auto after = winner != nullptr ? giver(winner->offer(), winner->offer().attributes().path())
+                                       : std::nullopt;
+  for (const unsigned place : SetBits{prefixes}) on_givers_(sample.prefixes[place], before, after);
 }
 
 void Forecast::count_sharing(const Choice& live, PrefixMask prefixes, Slot winner) {

@@ -31,6 +31,13 @@ class Forecast {
   // An installed route that would come from elsewhere. A missing source is a missing route.
   using OnMove =
       std::function<void(const Prefix&, std::optional<Slot> from, std::optional<Slot> to)>;
+  // Where an installed route comes from. The AS is zero if its path is empty.
+  struct Giver {
+    Asn first_as{};
+    Slot neighbor = local_slot;
+  };
+  using OnGivers =
+      std::function<void(const Prefix&, std::optional<Giver> before, std::optional<Giver> after)>;
   struct Sample {
     std::span<const Prefix> prefixes;  // by place
     PrefixMask wanted = 0;
@@ -43,6 +50,8 @@ class Forecast {
            LiveRouteMap aggregates = {},                    // that would hide their specifics
            std::string lost = {});                          // a neighbor that would fail
 
+  // It hears of every prefix, whether or not its route would change. A feed's is no route.
+  void follow_givers(OnGivers on_givers) { on_givers_ = std::move(on_givers); }
   // Call whenever the router has run since the last sample.
   void follow_sessions();
   // Whether a customer stays depends on all its routes. So while this holds, pass the whole table
@@ -53,6 +62,10 @@ class Forecast {
   void add(const Sample& sample);
 
   [[nodiscard]] std::vector<SessionFate> fates() const;
+  // Null if that source would be gone.
+  [[nodiscard]] const ImportProfile* import_profile_of(Slot source) const {
+    return futures_[source].is_up ? &futures_[source].import : nullptr;
+  }
   // What the outcome depends on, but only the reload will show.
   [[nodiscard]] const std::set<std::string>& unknowns() const { return unknowns_; }
   [[nodiscard]] const Tally& routes() const { return routes_; }
@@ -101,6 +114,7 @@ class Forecast {
   const Intake* decide(const Sample& sample);
   const Intake* best_of_offers();
   void count_move(const Sample& sample, PrefixMask prefixes, const Intake* winner);
+  void tell_givers(const Sample& sample, PrefixMask prefixes, const Intake* winner);
   void count_sharing(const Choice& live, PrefixMask prefixes, Slot winner);
   void count_kernel_routes(const Sample& sample, PrefixMask prefixes, const Intake* winner);
   void count_exports(const Sample& sample, PrefixMask prefixes, const Intake* winner);
@@ -118,6 +132,7 @@ class Forecast {
   const Router& router_;
   RouterSettings settings_;
   OnMove on_move_;
+  OnGivers on_givers_;
   std::string lost_;
   std::optional<Resolver> resolver_;
   std::vector<std::uint64_t> sessions_seen_;

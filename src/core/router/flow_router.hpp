@@ -44,6 +44,7 @@ class FlowRouter final : private NeighborObserver {
   // Call before reading the table between two runs.
   void decide();
   [[nodiscard]] const flow::RuleTable& table() const { return table_; }
+  [[nodiscard]] const std::map<Slot, Exchange>& exchanges() const { return exchanges_; }
   // Hears of each match whose best rule may have changed.
   void follow(std::function<void(const flow::Match&)> follower) { follower_ = std::move(follower); }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/router/flow_router.hpp"
 #include "shell/io/memory.hpp"
 #include "shell/io/unix_time.hpp"
 
@@ -153,6 +154,33 @@ void add_prefixes(const std::vector<std::size_t>& backlogs, Exposition& out) {
                [&](const Neighbor& of) { return of.is_established() ? backlogs[of.slot()] : 0; });
 }
 
+void add_filters(const FlowRouter& flows, std::optional<std::size_t> in_kernel, Exposition& out) {
+  PerFamily<std::size_t> used{};
+  std::map<Slot, std::size_t> received;
+  std::map<Slot, std::size_t> valid;
+  for (const auto& [match, entry] : flows.table().entries()) {
+    if (entry.is_used) ++used[match.family()];
+    for (const flow::RuleOffer& offer : entry.offers) {
+      ++received[offer.source];
+      if (flows.table().is_valid(offer)) ++valid[offer.source];
+    }
+  }
+  out.add_families("filters", "FlowSpec rules in use.",
+                   [&](Family family) { return used[family]; });
+  if (in_kernel) out.add("kernel_filters", "Those that the kernel enforces.", *in_kernel);
+  out.add_each("neighbor_received_filters", "FlowSpec rules that we keep from it.",
+               [&](const Neighbor& of) { return received[of.slot()]; });
+  out.add_each("neighbor_valid_filters", "Those that are valid.",
+               [&](const Neighbor& of) { return valid[of.slot()]; });
+  out.add_each("neighbor_filter_limit", "The most of them that are used.",
+               [](const Neighbor& of) { return of.config().max_filters; });
+  out.add_each("neighbor_advertised_filters", "FlowSpec rules that it holds from us.",
+               [&](const Neighbor& of) {
+                 const auto found = flows.exchanges().find(of.slot());
+                 return found == flows.exchanges().end() ? 0 : found->second.held.size();
+               });
+}
+
 }  // namespace
 
 std::string format_metrics(const Router& router, const DaemonHealth& health) {
@@ -205,6 +233,7 @@ std::string format_metrics(const Router& router, const DaemonHealth& health) {
   add_sessions(out);
   add_link_quality(out);
   add_prefixes(router.output().backlogs(), out);
+  if (const FlowRouter* flows = router.flows()) add_filters(*flows, health.kernel_filters, out);
   return std::move(out.text);
 }
 

@@ -19,6 +19,7 @@ struct DaemonHealth {
   PerServer rpki_aspas;
   PerServer bmp_connected;
   std::optional<RecordSpool::Status> update_log;
+  std::optional<std::size_t> kernel_filters;  // if FlowSpec rules are installed
 };
 
 // In Prometheus's text format.

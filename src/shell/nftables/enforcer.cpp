@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <ranges>
+
 #include "shell/io/background.hpp"
 #include "shell/io/log.hpp"
 #include "shell/io/system_error.hpp"
@@ -73,6 +75,12 @@ std::optional<std::string> Enforcer::why_not_installed(const flow::Match& match)
   if (found != standings_.end() && !found->second.obstacle.empty()) return found->second.obstacle;
   if (found != standings_.end() && found->second.change <= succeeded_) return std::nullopt;
   return error_.empty() ? "it is about to be installed" : "nftables: " + error_;
+}
+
+std::size_t Enforcer::installed_count() const {
+  return std::ranges::count_if(std::views::values(standings_), [&](const Standing& standing) {
+    return standing.obstacle.empty() && standing.change <= succeeded_;
+  });
 }
 
 }  // namespace kestrel::nftables

@@ -25,6 +25,7 @@ class Enforcer {
   [[nodiscard]] int descriptor() const { return ruleset_.descriptor(); }
   // Of a rule that is in use. Nothing if the kernel has it.
   [[nodiscard]] std::optional<std::string> why_not_installed(const flow::Match& match) const;
+  [[nodiscard]] std::size_t installed_count() const;
   // The changes are numbered. The first that has all that is known now, and the last that is done.
   [[nodiscard]] std::uint64_t awaited_change() const { return started_ + (has_news_ ? 1 : 0); }
   [[nodiscard]] std::uint64_t finished_change() const { return finished_; }

@@ -153,10 +153,10 @@ def test_rules_beyond_the_limit_wait(network: Network) -> None:
     kestrel.upgrade()
     shop.unfilter(towards(hosts[0]))
     wait_equal(lambda: installed(kestrel), names[1:3])
-    for limit in (5, 1):
+    for limit, gained, lost in [(5, 3, 0), (1, 0, 4)]:
         kestrel.neighbors[0]["max_filters"] = limit
         kestrel.write_config()
-        assert "max_filters changes" in kestrel.ctl("plan")
+        assert f"FlowSpec rules: {gained} gained, {lost} lost" in kestrel.ctl("plan")
         kestrel.reload()
         wait_equal(lambda: installed(kestrel), names[1:1 + limit])
     kestrel.assert_never_reset(shop)

@@ -1,5 +1,7 @@
 #include "shell/control/plan/plan.hpp"
 
+#include "core/flowspec/words.hpp"
+#include "core/forecast/filter_forecast.hpp"
 #include "core/forecast/forecast.hpp"
 #include "core/router/hidden_specifics.hpp"
 #include "core/router/learned_conditions.hpp"
@@ -60,14 +62,22 @@ class Plan {
   };
 
   void begin_forecast() {
-    const auto judge = [&] {
+    within_memory([&] {
       conditional_ =
           routes_in_prospect(selection_, candidate_->config, candidate_->host, lost_slot());
-    };
-    if (!run_if_memory_allows(judge)) throw CommandError{"there is not enough memory for a plan"};
+    });
     forecast_.emplace(router_, candidate_->config, std::bind_front(&Plan::move, this),
                       candidate_->roas, aggregates_among(conditional_),
                       lost_ ? (*lost_)->config().name : "");
+    if (router_.flows() == nullptr) return;
+    within_memory([&] {
+      filters_.emplace(*router_.flows(), selection_, *forecast_,
+                       std::bind_front(&Plan::move_filter, this));
+    });
+  }
+
+  static void within_memory(const auto& work) {
+    if (!run_if_memory_allows(work)) throw CommandError{"there is not enough memory for a plan"};
   }
 
   [[nodiscard]] std::optional<Slot> lost_slot() const {
@@ -95,7 +105,7 @@ class Plan {
     } else if (next_page_ < selection_.page_count()) {
       add_page(next_page_++);
     } else {
-      return false;
+      return filters_ && filters_->judge_next();
     }
     return true;
   }
@@ -157,9 +167,35 @@ class Plan {
                    json_ ? 1 : 20, wording_.tail);
   }
 
+  static const char* word_for(std::optional<Slot> from, std::optional<Slot> to) {
+    if (!from) return "gained";
+    return to ? "moved" : "lost";
+  }
+
+  void move_filter(const flow::Match& match, std::optional<Slot> from, std::optional<Slot> to) {
+    ++move_count_;
+    if (filters_shown_ == routes_shown && !shows_all_) return;
+    ++filters_shown_;
+    if (json_) {
+      moves_ += json_line({{"kind", "filter"},
+                           {"match", to_string(match)},
+                           {"change", word_for(from, to)},
+                           {"from", name_of(from)},
+                           {"to", name_of(to)}});
+    } else {
+      moves_ += fmt::format("{:6} filter {}: {} -> {}\n", word_for(from, to), to_string(match),
+                            from ? to_text(name_of(from)) : "no rule",
+                            to ? to_text(name_of(to)) : "no rule");
+    }
+  }
+
+  // Nothing if no FlowSpec rule would change.
+  [[nodiscard]] const Tally* filter_changes() const {
+    return filters_shown_ > 0 ? &filters_.value().rules() : nullptr;
+  }
+
   void reword(std::optional<Slot> from, std::optional<Slot> to) {
-    const char* if_installed = to ? "moved" : "lost";
-    const char* change = from ? if_installed : "gained";
+    const char* change = word_for(from, to);
     if (json_) {
       wording_ = {from, to, R"({"kind":"route","prefix":")",
                   fmt::format(R"(","change":"{}","from":{},"to":{}}}{})", change,
@@ -221,6 +257,22 @@ class Plan {
     return text;
   }
 
+  // They were judged on the routes that are accepted now.
+  [[nodiscard]] bool may_upset_conditions() const {
+    const Config& config = *candidate_->config;
+    const bool follows_all = LearnedConditions::are_needed(config);
+    const bool follows_providers =
+        std::ranges::any_of(config.neighbors, [](const NeighborConfig& one) {
+          return one.default_route == DefaultRoute::while_provider;
+        });
+    return std::ranges::any_of(forecast_->fates(), [&](const SessionFate& fate) {
+      const Tally accepted = forecast_->tally(fate).accepted;
+      return accepted.gained + accepted.lost > 0 &&
+             (follows_all || (follows_providers && fate.neighbor->config().session.relationship ==
+                                                       Relationship::provider));
+    });
+  }
+
   [[nodiscard]] std::vector<std::string> unknowns() const {
     std::vector<std::string> all = unknowns_outside(*running_, *candidate_->config);
     std::ranges::copy(forecast_->unknowns(), std::back_inserter(all));
@@ -230,6 +282,8 @@ class Plan {
     if (lost_ && forecast_->routes().lost > 0 &&
         std::ranges::any_of(router_.neighbors(), may_have_a_backup))
       all.emplace_back("the backups that neighbors offer only once their route through us is gone");
+    if (!lost_ && may_upset_conditions())
+      all.emplace_back("whether conditional routes come or go, as other routes would be accepted");
     const KernelTable* kernel = router_.kernel();
     if (kernel != nullptr &&
         kernel->would_refuse_others(router_.roster().wanted_under(*candidate_->config)))
@@ -247,6 +301,12 @@ class Plan {
                           {"source_changes", changes_source()},
                           {"routes_added", kernel.gained},
                           {"routes_removed", kernel.lost}});
+    }
+    if (const Tally* rules = filter_changes()) {
+      lines += json_line({{"kind", "filters"},
+                          {"gained", rules->gained},
+                          {"lost", rules->lost},
+                          {"moved", rules->changed}});
     }
     for (const std::string& what : unknowns())
       lines += json_line({{"kind", "unknown"}, {"what", what}});
@@ -272,13 +332,17 @@ class Plan {
     std::string in_kernel = kernel_changes_as_text();
     if (records.empty() && move_count_ == 0) return in_kernel;
     std::string text;
-    if (const std::size_t more = move_count_ - moves_shown_ - losses_shown_; more > 0)
-      text = fmt::format("... and {} more; --all lists them.\n", more);
+    const std::size_t more = move_count_ - moves_shown_ - losses_shown_ - filters_shown_;
+    if (more > 0) text = fmt::format("... and {} more; --all lists them.\n", more);
     text += fmt::format("Installed routes: {} gained, {} lost, {} moved to another neighbor.\n",
                         routes.gained, routes.lost, routes.changed);
     for (const auto& neighbor : router_.neighbors()) {
       if (const std::size_t taken = taken_by(neighbor.get()); taken > 0)
         text += fmt::format("{} would take over {}.\n", to_text(neighbor->config().name), taken);
+    }
+    if (const Tally* rules = filter_changes()) {
+      text += fmt::format("FlowSpec rules: {} gained, {} lost, {} moved to another neighbor.\n",
+                          rules->gained, rules->lost, rules->changed);
     }
     text += in_kernel;
     if (records.empty()) return text;
@@ -304,12 +368,14 @@ class Plan {
   bool json_;
   bool shows_all_;
   std::optional<Forecast> forecast_;
+  std::optional<FilterForecast> filters_;
   std::size_t next_own_ = 0;
   PageId next_page_ = 0;
   std::string moves_;
   std::size_t move_count_ = 0;
   std::size_t moves_shown_ = 0;
   std::size_t losses_shown_ = 0;
+  std::size_t filters_shown_ = 0;
   Wording wording_;
   std::vector<std::size_t> taken_;  // moved routes, by the slot of their new neighbor
   LiveRouteMap conditional_;        // what [[originate]] would make of the present routes

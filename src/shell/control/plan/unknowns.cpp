@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "shell/config_file/rpki_file.hpp"
 
@@ -26,12 +27,15 @@ bool has_unnumbered(const Config& config) {
   return std::ranges::any_of(config.neighbors, &NeighborConfig::is_unnumbered);
 }
 
-std::map<std::string, std::uint32_t> filter_limits(const Config& config) {
-  std::map<std::string, std::uint32_t> limits;
+std::set<std::pair<std::string, Family>> senders_of_filters(const Config& config) {
+  std::set<std::pair<std::string, Family>> senders;
   for (const NeighborConfig& neighbor : config.neighbors) {
-    if (neighbor.session.flowspec) limits[neighbor.name] = neighbor.max_filters;
+    for (const Family family : all_families) {
+      if (neighbor.session.flowspec && neighbor.session.families[family])
+        senders.emplace(neighbor.name, family);
+    }
   }
-  return limits;
+  return senders;
 }
 
 }  // namespace
@@ -56,11 +60,10 @@ std::vector<std::string> unknowns_outside(const Config& running, const Config& c
     unknowns.emplace_back(
         "which packets for our own prefixes are discarded, as discard_unused changes");
   }
-  if (running.installs_filters != candidate.installs_filters) {
+  if (running.installs_filters != candidate.installs_filters)
     unknowns.emplace_back("which packets FlowSpec drops, as flowspec.install changes");
-  } else if (filter_limits(running) != filter_limits(candidate)) {
-    unknowns.emplace_back("which FlowSpec rules are used, as flowspec or max_filters changes");
-  }
+  if (!std::ranges::includes(senders_of_filters(running), senders_of_filters(candidate)))
+    unknowns.emplace_back("the FlowSpec rules of neighbors that cannot send them yet");
   if (has_unnumbered(candidate) && !has_unnumbered(running))
     unknowns.emplace_back("whether the daemon has CAP_NET_RAW, for unnumbered links");
   return unknowns;
