@@ -86,7 +86,7 @@ std::optional<flow::RuleOffer> FilterForecast::future_of(const flow::Match& matc
 }
 
 std::optional<Slot> FilterForecast::best_of(std::span<const flow::RuleOffer> offers,
-                                            Surroundings Views::*view) const {
+                                            Surroundings Views::* view) const {
   const flow::RuleOffer* best = nullptr;
   for (const flow::RuleOffer& offer : offers) {
     if (offer.rejection != nullptr) continue;

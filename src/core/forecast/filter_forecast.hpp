@@ -52,7 +52,7 @@ class FilterForecast {
   [[nodiscard]] std::optional<flow::RuleOffer> future_of(const flow::Match& match,
                                                          flow::RuleOffer offer) const;
   [[nodiscard]] std::optional<Slot> best_of(std::span<const flow::RuleOffer> offers,
-                                            Surroundings Views::*view) const;
+                                            Surroundings Views::* view) const;
 
   const FlowRouter& flows_;
   Selection selection_;

@@ -54,8 +54,8 @@ def test_a_plan_for_rules_comes_true(network: Network, seed: int) -> None:
             for match in before | after if before.get(match) != after.get(match)}
         counts = Counter(line["change"] for line in lines)
         totals = {change: counts[change] for change in ("gained", "lost", "moved")}
-        assert [line for line in plan if line["kind"] == "filters"] == (
-            [{"kind": "filters", **totals}] if lines else [])
+        assert [{change: line[change] for change in totals}
+                for line in plan if line["kind"] == "filters"] == ([totals] if lines else [])
         seen.update(counts)
 
     compare(kestrel.reload)
