@@ -22,7 +22,7 @@ A model that built none of them compared each with its conditions. A name is a t
 
 | asked | evidence |
 | --- | --- |
-| No walk for each change under an aggregate | 100,000 lone changes cost the same with and without one (below) |
+| No walk for each change under an aggregate | 100,000 lone changes cost about as much with one as without (below) |
 | The aggregate comes before hiding, and its loss has a deadline | the stories `RandomHiding` and `LostAggregate` |
 | A route server counts as a peer, and blackhole requests pass | run |
 | Defaults go by family, have LOCAL_PREF 0 on iBGP, and ignore a colleague's | run; `test_an_inner_router_forwards...`; the stories |
@@ -54,7 +54,7 @@ Two providers sent 1,000,000 routes each, and a Kestrel customer got them. The f
 | --- | --- | --- | --- | --- |
 | e0211dd8, which has none of the features | 274–358 | 148–154 | 193–255 | 40 MiB |
 | none is used | 290–367 | 130–168 | 249–282 | 40–41 MiB |
-| an aggregate over half of the table | 506–522 | 161–177 | 318–337 | 42 MiB |
+| an aggregate over the whole table | 506–522 | 161–177 | 318–337 | 42 MiB |
 | an import rule with all the new words | 421–454 | 176–192 | 234–298 | 53 MiB |
 | `"while-provider"` | 309–372 | 138–166 | 208–262 | 40–41 MiB |
 | `[flowspec] install` without rules | 296–370 | 136–160 | 196–252 | 40 MiB |
