@@ -17,4 +17,4 @@ Two more needed new commands. `doctor` names a path that drops large packets, an
 
 **A wrong guess:** The ROAs were first appended to `reason`. An existing test showed that programs may compare that with the reason in `show received`, so they have a field of their own.
 
-**Test:** `tests/system/operations/test_reasons_and_hints.py` and `tests/lab/test_crowding.py`.
+**Test:** `tests/system/operations/test_reasons_and_hints.py`.

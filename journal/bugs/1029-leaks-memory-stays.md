@@ -26,6 +26,6 @@ About 2 MiB stay in each router. 0.3 MiB of that is an array whose vacant entrie
 | of 60 s | 0 | 10 |
 | of 90 s | 2 | 10 |
 
-It meets the 70 s. But the heal after a cut of a minute then fetches the catalogs anew, and expired catalogs already [slow the heal of the largest exchanges](../ten-thousand.md). It was not kept.
+It meets the 70 s. But the heal after a cut of a minute then fetches the catalogs anew, to spare memory that returns a minute later anyway. It was not kept.
 
 **Tests:** `tests/unit/base/zeroed_array_test.cpp` tests the release, and `TheirMemoryIsBackAboutTwoMinutesAfterTheLastRoute` in `tests/sim/stories/catalogs_test.cpp` the wait. No test measures the process's size after a leak.
