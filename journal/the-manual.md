@@ -46,6 +46,9 @@ Each change had added its rare cases to the page that it touched. They were cut 
 | departures from the RFCs that no operator acts on | [their own entry](departures-from-the-rfcs.md) |
 | FlowSpec's timings | [its entry](flowspec.md#speed) |
 
+The first cut went too far. It dropped a clause that was the whole fix of [bug 1030](bugs/1030-catalog-shows-a-former-prefix.md), which a model that audited the bugs noticed.
+A search of the bug files for fixes in the manual found four more (25, 199, 402 and the false detours), and all five were put back. No test guards such a sentence, so search there before a cut.
+
 Moving the catalog protocol out of the manual would have saved 2,000 words, but it is a wire format that others may implement, so it stayed.
 
 Every name in code font was looked up in the source, and none was wrong. About 200 defaults, limits and timers were compared with the code, and measured times were not measured again. Ten statements were wrong or incomplete, most of them in a condition or a list:
