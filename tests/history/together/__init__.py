@@ -1,0 +1,1 @@
+"""Campaigns in which the features that kestrel-history lacks meet faults together."""
