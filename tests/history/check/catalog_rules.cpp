@@ -124,6 +124,7 @@ class Sender {
       findings_.count(Tally::questions);
     if (record.kind == catalogs::Kind::answer || record.kind == catalogs::Kind::answer_route)
       findings_.count(Tally::answers);
+    if (record.kind == catalogs::Kind::marker) findings_.count(Tally::markers);
     // The relay reads nothing while the link is cut or stalled, so only a repeat can be judged.
     if (record.kind == catalogs::Kind::loss)
       catalogs::require(losses_.insert(record.loss.id).second, "a LOSS is sent twice");

@@ -59,6 +59,7 @@ constexpr std::array tally_names{
     "catalogs forgotten",
     "questions about backups",
     "answers to those",
+    "markers of waves",
     "routes advertised",
     "of those, by name",
     "withdrawals timed after a lost session",

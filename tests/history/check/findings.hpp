@@ -65,6 +65,7 @@ enum class Tally : std::uint8_t {
   catalogs_forgotten,
   questions,
   answers,
+  markers,
   advertisements,
   advertised_by_name,
   withdrawals_after_loss,

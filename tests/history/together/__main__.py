@@ -50,7 +50,7 @@ class Campaign:
                 if self.violations:
                     break
                 start = time.monotonic()
-                self.faults.play_round(25, faults, lasting=4 if left or rounds == 1 else 0)
+                self.faults.play_round(25, faults, lasting=left > 0 or rounds == 1)
                 self.check(start, DEADLINE + 1)
             finish = time.monotonic()
             judge = Judge(self.mesh, self.faults.spells)

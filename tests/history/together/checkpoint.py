@@ -49,11 +49,13 @@ class Checkpoint:
 
     def _summary(self, node: Node) -> Iterator[str]:
         daemon = self._mesh.daemons[node.number]
-        answer = daemon.attempt("--json", "show", "summary")
-        if answer.returncode != 0:
-            yield f"show summary: {answer.stderr}"
-            return
-        summary = loads(answer.stdout)
+        for _ in range(5):  # it may be busy with a keepalive
+            answer = daemon.attempt("--json", "show", "summary")
+            if answer.returncode != 0:
+                yield f"show summary: {answer.stderr}"
+                return
+            if (summary := loads(answer.stdout))["settled"]:
+                break
         sessions = len(daemon.neighbors) + sum(
             self._mesh.state.is_up(node.number, other) for other in node.ends)
         if node.has_crowd and summary["established"] < sessions:

@@ -37,8 +37,8 @@ class Faults:
         self._busy: dict[Subject, threading.Lock] = collections.defaultdict(threading.Lock)
         self._lasting = contextlib.ExitStack()
 
-    def play_round(self, seconds: float, count: int, lasting: int) -> None:
-        """The `lasting` faults stay in force until the next round."""
+    def play_round(self, seconds: float, count: int, lasting: bool) -> None:
+        """With `lasting`, four more faults stay in force until the next round."""
         self.heal()
         kinds = [self._kill, self._pause, self._pause, self._cut, self._cut, self._cut, self._flap,
                  self._lose, self._hang_up, self._deafen, self._upgrade, self._upgrade,
@@ -53,9 +53,9 @@ class Faults:
                                              random.Random(self._random.random())))
         for job in jobs:
             job.result()
-        for _ in range(lasting):
-            kind = self._random.choice([self._kill, self._pause, self._cut, self._cut,
-                                        self._hang_up, self._withdraw, self._withdraw])
+        kinds = [self._kill, self._cut, self._cut, self._hang_up, self._withdraw, self._withdraw]
+        # Only the hold timer finds a pause, so it comes nearest to the deadline.
+        for kind in [self._pause, *self._random.choices(kinds, k=3)] if lasting else []:
             self._lasting.enter_context(contextlib.contextmanager(kind)(self._random))
 
     def heal(self) -> None:

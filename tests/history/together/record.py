@@ -25,20 +25,22 @@ def _without_prepends(route: Seen) -> Seen:
 
 def causeless_resets(mesh: Mesh, spells: list[Spell], since: float) -> Iterator[str]:
     """Cuts and pauses may end a session only if they add up to over a third of the hold time."""
-    since_ns = time.time_ns() - (time.monotonic() - since) * 1e9
+    unix_lead = time.time() - time.monotonic()
     numbers = {speaker.address: number for number, speaker in enumerate(mesh.speakers)}
     for number, daemon in mesh.daemons.items():
         if number in mesh.state.absent:
             continue
         for neighbor in daemon.query("show", "neighbors"):
             other = numbers.get(neighbor["address"], number)
+            if (down := (neighbor["last_down_ns"] or 0) / 1e9 - unix_lead) < since:
+                continue
+            subjects = number, other, frozenset((number, other))
             silence = sum(
                 {"kill": HOLD_TIME, "hang-up": HOLD_TIME, "loss": HOLD_TIME / 3,
                  "cut": spell.end - spell.start, "pause": spell.end - spell.start
                  }.get(spell.kind, 0) for spell in spells
-                if spell.end > since and spell.subject in (number, other,
-                                                           frozenset((number, other))))
-            if (neighbor["last_down_ns"] or 0) > since_ns and silence <= HOLD_TIME / 3:
+                if spell.subject in subjects and spell.start < down < spell.end + DEADLINE)
+            if silence <= HOLD_TIME / 3:
                 yield f"node {number}: a healthy session ended: {neighbor}"
 
 
