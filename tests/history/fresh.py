@@ -21,7 +21,7 @@ GENERATE = "--set-size 2 --heavy-tail --ipv6 0.2 --multi-origin 0.1"
 CAMPAIGN = "--hold 9 --faults 80 --faults-per-round 40 --round 30 --upgrades --threads 2"
 # Each kind's scenario and options. "mixed" needs --released.
 HISTORIES = {
-    "waves": ("--routers 30 --prefixes 30000", "--drop-packets --sample 4"),
+    "waves": ("--routers 40 --members 20 --prefixes 60000", "--drop-packets --sample 10"),
     "kernel": ("--routers 20 --prefixes 8000",
                "--fib --multipath 2 --drop-packets --bird 20 --reloads --route-servers 1"),
     "mixed": ("--routers 30 --prefixes 20000", "--drop-packets --bird 15 --sample 3"),

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import itertools
 import math
 import random
 import signal
@@ -17,6 +18,7 @@ from harness.waiting import wait_for
 
 from .design import Block, Node
 from .mesh import Mesh
+from .scripts import Script
 
 Subject = int | frozenset[int] | tuple[int, Block]  # a node, a link, or a node's offer
 
@@ -43,7 +45,7 @@ class Faults:
         kinds = [self._kill, self._pause, self._pause, self._cut, self._cut, self._cut, self._flap,
                  self._lose, self._hang_up, self._deafen, self._upgrade, self._upgrade,
                  self._upgrade, self._reload, self._reload, self._reload, self._command,
-                 self._command, *[self._withdraw] * 6]
+                 self._command, *[self._turn_condition] * 3, *[self._withdraw] * 4]
         jobs: list[Future[None]] = []
         for _ in range(count):
             start = self._random.uniform(0, seconds)
@@ -53,9 +55,10 @@ class Faults:
                                              random.Random(self._random.random())))
         for job in jobs:
             job.result()
-        kinds = [self._kill, self._cut, self._cut, self._hang_up, self._withdraw, self._withdraw]
+        kinds = [self._kill, self._cut, self._cut, self._hang_up, self._withdraw]
         # Only the hold timer finds a pause, so it comes nearest to the deadline.
-        for kind in [self._pause, *self._random.choices(kinds, k=3)] if lasting else []:
+        kinds = [self._pause, self._turn_condition, *self._random.choices(kinds, k=2)]
+        for kind in kinds if lasting else []:
             self._lasting.enter_context(contextlib.contextmanager(kind)(self._random))
 
     def heal(self) -> None:
@@ -172,15 +175,24 @@ class Faults:
 
     def _withdraw(self, chance: random.Random) -> Iterator[None]:
         """From one or both of a source's sessions."""
-        offers = [(script, block) for script in self._mesh.scripts.values()
-                  for block in script.node.offers]
-        chosen, block = chance.choice(offers)
-        is_everywhere = chance.random() < 0.6
+        scripts = [script for script in self._mesh.scripts.values() if script.node.offers]
+        script = chance.choice(scripts)
+        return self._withdrawal([chance.choice(list(script.node.offers))],
+                                scripts if chance.random() < 0.6 else [script])
+
+    def _turn_condition(self, chance: random.Random) -> Iterator[None]:
+        """Withdraws all that an aggregate or a standby route follows."""
+        routers = self._mesh.design.routers
+        blocks = chance.choice([node.aggregate[1] for node in routers if node.aggregate]
+                               + [[node.standby[1]] for node in routers if node.standby])
+        return self._withdrawal(blocks, list(self._mesh.scripts.values()))
+
+    def _withdrawal(self, blocks: list[Block], scripts: list[Script]) -> Iterator[None]:
         with contextlib.ExitStack() as undo:
-            for script, other in offers:
+            for script, block in itertools.product(scripts, blocks):
                 offer = script.node.number, block
-                if (other is block and (is_everywhere or script is chosen)
-                        and undo.enter_context(self._spell("withdrawal", offer))):
+                if block in script.node.offers and undo.enter_context(
+                        self._spell("withdrawal", offer)):
                     script.set_offered(block, False)
                     self._mesh.state.withdrawn.add(offer)
                     undo.callback(script.set_offered, block, True)
