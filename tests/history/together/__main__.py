@@ -90,10 +90,11 @@ class Campaign:
                 shutil.copy(file, folder / host.name)
         for number, script in self.mesh.scripts.items():
             (folder / str(number + 1) / "received").write_text(
-                "".join(f"{when:.3f} {name} {route}\n" for when, name, route in script.events))
+                "".join(f"{when:.3f} {name} {route}\n" for when, _, name, route in script.events))
         (folder / "faults").write_text(
             f"Unix time is ahead by {time.time() - time.monotonic():.3f} s\n" + "".join(
-                f"{spell.start:.2f} {spell.end:.2f} {spell.kind} {str(spell.subject)[:60]}\n"
+                f"{spell.start:.2f} {spell.end:.2f} {spell.kind} {str(spell.subject)[:60]}, surely "
+                f"from {spell.sure_start:.2f}\n"
                 for spell in self.faults.spells))
 
 

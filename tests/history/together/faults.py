@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, Future
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from harness.firewall import dropping
 from harness.paths import KESTRELD
@@ -21,14 +21,20 @@ from .mesh import Mesh
 from .scripts import Script
 
 Subject = int | frozenset[int] | tuple[int, Block]  # a node, a link, or a node's offer
+Kind = Callable[[random.Random], Iterator[None]]  # it yields while the fault is in force
 
 
 @dataclass
 class Spell:
+    """From `start` to `end` it may be in force, and between the two others it surely is."""
+
     kind: str
     subject: Subject
     start: float
     end: float = math.inf
+    sure_start: float = math.inf
+    sure_end: float = math.inf
+    thread: int = field(default_factory=threading.get_ident)
 
 
 class Faults:
@@ -59,17 +65,27 @@ class Faults:
         # Only the hold timer finds a pause, so it comes nearest to the deadline.
         kinds = [self._pause, self._turn_condition, *self._random.choices(kinds, k=2)]
         for kind in kinds if lasting else []:
-            self._lasting.enter_context(contextlib.contextmanager(kind)(self._random))
+            self._lasting.enter_context(self._in_force(kind, self._random))
 
     def heal(self) -> None:
         self._lasting.close()
 
-    @staticmethod
-    def _play(kind: Callable[[random.Random], Iterator[None]], start: float, length: float,
-              chance: random.Random) -> None:
+    def _play(self, kind: Kind, start: float, length: float, chance: random.Random) -> None:
         time.sleep(start)
-        with contextlib.contextmanager(kind)(chance):
+        with self._in_force(kind, chance):
             time.sleep(length)
+
+    @contextlib.contextmanager
+    def _in_force(self, kind: Kind, chance: random.Random) -> Iterator[None]:
+        earlier = len(self.spells)
+        with contextlib.contextmanager(kind)(chance):
+            own = [spell for spell in self.spells[earlier:]
+                   if spell.thread == threading.get_ident() and spell.end == math.inf]
+            for spell in own:
+                spell.sure_start = time.monotonic()
+            yield
+            for spell in own:
+                spell.sure_end = time.monotonic()
 
     @contextlib.contextmanager
     def _spell(self, kind: str, subject: Subject) -> Iterator[bool]:

@@ -10,7 +10,7 @@ from .design import Block
 from .faults import Spell, Subject
 from .mesh import Mesh
 from .oracle import Way, possible
-from .scripts import Script, Seen
+from .scripts import Event, Script, Seen
 
 HOLD_TIME = 9
 DEADLINE = HOLD_TIME + 5
@@ -62,15 +62,15 @@ class Judge:
         number = script.node.number
         router = self._mesh.design.nodes[script.end.neighbor]
         held: dict[str, tuple[float, set[Way]]] = {}
-        ending = [(finish, name, None) for name in script.held.copy()]
-        for when, name, route in [*script.events, *ending]:
+        ending = [Event(finish, finish, name, None) for name in script.held.copy()]
+        for when, burst, name, route in [*script.events, *ending]:
             if name in DEFAULTS.values() and router.ends[number].default_route:
                 continue
             if (place := self._places.get(name.partition("#")[0])) is None:
                 yield f"node {number} was sent {name}, which nobody originates"
                 continue
             block, index = place
-            if name in held and (late := self._late(block, *held.pop(name), when)):
+            if name in held and (late := self._late(block, *held.pop(name), burst)):
                 yield f"node {number} held {name} at {late:.2f}, past its deadline"
             if not route:
                 continue
@@ -86,8 +86,9 @@ class Judge:
 
     def _late(self, block: Block, start: float, ways: set[Way], end: float) -> float | None:
         """A moment at which a route was held, although each way to it had long been lost."""
-        moments = [end, *(spell.end for spells in self._spells.values() for spell in spells
-                          if start < spell.end < end and spell.end - spell.start > DEADLINE)]
+        moments = [max(start, end), *(
+            spell.sure_end for spells in self._spells.values() for spell in spells
+            if start < spell.sure_end < end and spell.sure_end - spell.sure_start > DEADLINE)]
         return next((moment for moment in moments
                      if all(self._is_overdue(block, way, moment) for way in ways)), None)
 
@@ -98,10 +99,10 @@ class Judge:
             subjects: list[Subject] = [way[hop], links[hop], (way[hop], block)]
             further: list[Subject] = [*way[hop + 1:], *links[hop + 1:]]
             for loss in (spell for subject in subjects for spell in self._spells.get(subject, [])):
-                if loss.kind in LOSSES and loss.start < moment <= loss.end:
+                if loss.kind in LOSSES and loss.sure_start < moment <= loss.sure_end:
                     still = sum(max(min(spell.end, moment) - max(spell.start, loss.start), 0)
                                 for subject in further for spell in self._spells.get(subject, [])
                                 if spell.kind in DELAYS)
-                    if moment - loss.start - still > DEADLINE * (len(way) - 2 - hop):
+                    if moment - loss.sure_start - still > DEADLINE * (len(way) - 2 - hop):
                         return True
         return False

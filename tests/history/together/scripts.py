@@ -15,6 +15,7 @@ from .design import Block, Node
 from .rules import Route
 
 ROUTE_TARGET = b"\0\2"
+READERS_PAUSE = 0.3  # seconds for which a reader may wait for the other threads
 
 
 class Seen(NamedTuple):
@@ -32,6 +33,7 @@ class Seen(NamedTuple):
 
 class Event(NamedTuple):
     time: float
+    burst: float  # when the reader last had nothing to read, since it may be seconds behind
     name: str  # a prefix, with any path identifier. A FlowSpec rule is named by its destination
     route: Seen | None
 
@@ -101,7 +103,9 @@ class Script(FlowSpeaker):
         self.session = RecordedSession(connection, self)
 
     def note(self, name: str, route: Seen | None) -> None:
-        self.events.append(Event(time.monotonic(), name, route))
+        now = time.monotonic()
+        is_behind = self.events and now - self.events[-1].time < READERS_PAUSE
+        self.events.append(Event(now, self.events[-1].burst if is_behind else now, name, route))
         if route:
             self.held[name] = route
         else:
