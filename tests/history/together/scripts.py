@@ -15,7 +15,7 @@ from .design import Block, Node
 from .rules import Route
 
 ROUTE_TARGET = b"\0\2"
-READERS_PAUSE = 0.3  # seconds for which a reader may wait for the other threads
+READERS_PAUSE = 1.0  # seconds for which a reader may wait for the other threads
 
 
 class Seen(NamedTuple):
