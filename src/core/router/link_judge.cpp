@@ -148,9 +148,11 @@ bool LinkJudge::look(const ConnectionHealth& health, const Circumstances& circum
   const bool is_given_up = is_suspect() && !is_on_probation();
   if (now >= alarm_at_) {
     alarm_at_ = never;
-    unanswered_alarm_ = now;
+    // BFD raises a second alarm when it goes down, which is no news if it has not been heard since.
+    const bool is_repeat = std::exchange(unanswered_alarm_, now) != never && is_given_up;
     if (!is_given_up && !std::exchange(is_alarmed_, true)) ack_wait_.reset();
-    if (!outage_) outage_ = Outage{.began = now, .is_ahead_of_bfd = heartbeat_ == Heartbeat::heard};
+    if (!outage_ && !is_repeat)
+      outage_ = Outage{.began = now, .is_ahead_of_bfd = heartbeat_ == Heartbeat::heard};
   }
   const bool is_follow_up = ack_wait_.has_value();
   if (has_tcp_shown_a_cut(health)) {

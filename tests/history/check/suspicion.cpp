@@ -12,6 +12,7 @@ constexpr Millis forgiveness = 15'000;
 constexpr Millis memory_of_flapping = 60'000;
 constexpr Millis time_for_bfd = 4'000;
 constexpr Millis longest_penalty = 45'000;
+constexpr Millis time_to_resend = 1'000;
 
 }  // namespace
 
@@ -107,9 +108,11 @@ void judge_own_account(const Record& record, const Timeline& timeline, const Eve
       if (cut.until <= started || cut.from > neighbors.millis()) continue;
       ++cuts;
       const Periods& paused = timeline.routers[link.neighbor].paused;
-      if (paused.contains(cut.until) &&
-          paused.contains(std::max(cut.until, cut.from + (record.settings.hold() * 2 / 3))))
-        ++hidden_pauses;
+      const auto is_hidden_at = [&](Millis time) {
+        return paused.contains(time) &&
+               paused.contains(std::max(time, cut.from + (record.settings.hold() * 2 / 3)));
+      };
+      if (is_hidden_at(cut.until) || is_hidden_at(cut.until + time_to_resend)) ++hidden_pauses;
     }
     if (count <= cuts + hidden_pauses) continue;
     findings.broke(Rule::false_suspicion, neighbors.millis(), [&] {

@@ -77,11 +77,12 @@ class PlantedSuspicion : public PlantedBug {
     forgery.add(event, asked);
   }
 
-  // The router counts two suspicions for one cut. Its neighbor's pause ends so long after that.
-  void suspect_twice(Millis overhang) {
+  // The router counts two suspicions for one cut. Its neighbor's pause ends, and begins, so long
+  // after that.
+  void suspect_twice(Millis overhang, Millis lag = -1'500) {
     cut(10'000, 3'500);
     const auto asked = static_cast<Millis>(last_table(spot.router)->value);
-    forgery.add({.kind = Kind::paused, .subject = spot.link.neighbor}, asked - 5'000);
+    forgery.add({.kind = Kind::paused, .subject = spot.link.neighbor}, asked - 3'500 + lag);
     forgery.add({.kind = Kind::resumed, .subject = spot.link.neighbor}, asked - 3'500 + overhang);
     std::string lines;
     for (const Link& link : scenario.routers[spot.router].links) {
@@ -137,6 +138,16 @@ TEST_F(PlantedSuspicion, NoneIfACutThatEndsInAPauseCountsTwice) {
 
 TEST_F(PlantedSuspicion, CountedTwiceThoughThePauseEndedFirst) {
   suspect_twice(-100);
+  expect_caught({Rule::false_suspicion});
+}
+
+TEST_F(PlantedSuspicion, NoneIfAPauseBeforeTcpHasResentCountsTwice) {
+  suspect_twice(3'000, 900);
+  expect_held({Rule::false_suspicion});
+}
+
+TEST_F(PlantedSuspicion, CountedTwiceThoughThePauseBeganLater) {
+  suspect_twice(3'000, 1'100);
   expect_caught({Rule::false_suspicion});
 }
 

@@ -273,6 +273,22 @@ TEST_F(LinkWithBfd, IsCutAgainWhenItsSecondDirectionFails) {
   EXPECT_EQ(after(100ms), SourceState::suspect);
 }
 
+// Bug 1300. Only our direction is cut at first, and BFD goes down between two keepalives.
+TEST_F(LinkWithBfd, HasNoNewOutageWhenItsSilentBfdGoesDown) {
+  const auto state_at_a_silence_of = [&](Duration silence) {
+    for (; health.silence < silence; health.silence += 100ms) run(100ms);
+    return judge.state();
+  };
+  cut();
+  EXPECT_EQ(after(900ms), SourceState::suspect);
+  health.silence = {};
+  EXPECT_EQ(state_at_a_silence_of(200ms), SourceState::doubted);
+  bfd_is(Heartbeat::absent);
+  EXPECT_EQ(state_at_a_silence_of(1200ms), SourceState::doubted);
+  health.silence = {};
+  EXPECT_EQ(state_at_a_silence_of(2s), SourceState::suspect);
+}
+
 TEST_F(LinkWithBfd, IsFlappingIfItsOneDirectionCarriesBytesNowAndThen) {
   cut();
   run(1s);
