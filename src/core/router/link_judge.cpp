@@ -146,14 +146,7 @@ bool LinkJudge::look(const ConnectionHealth& health, const Circumstances& circum
   note_estimate(health);
   if (has_delivered) note_delivery(health, now);
   const bool is_given_up = is_suspect() && !is_on_probation();
-  if (now >= alarm_at_) {
-    alarm_at_ = never;
-    // BFD raises a second alarm when it goes down, which is no news if it has not been heard since.
-    const bool is_repeat = std::exchange(unanswered_alarm_, now) != never && is_given_up;
-    if (!is_given_up && !std::exchange(is_alarmed_, true)) ack_wait_.reset();
-    if (!outage_ && !is_repeat)
-      outage_ = Outage{.began = now, .is_ahead_of_bfd = heartbeat_ == Heartbeat::heard};
-  }
+  if (now >= alarm_at_) take_alarm(is_given_up, now);
   const bool is_follow_up = ack_wait_.has_value();
   if (has_tcp_shown_a_cut(health)) {
     unanswered_since_ = now - time_of_those_timeouts;
@@ -178,6 +171,15 @@ bool LinkJudge::look(const ConnectionHealth& health, const Circumstances& circum
   if (now >= usable_at_ && !is_in_doubt && !may_be_stale) end_suspicion(circumstances, now);
   schedule(health, now);
   return is_in_doubt;
+}
+
+void LinkJudge::take_alarm(bool is_given_up, Instant now) {
+  alarm_at_ = never;
+  // BFD raises a second alarm when it goes down, which is no news if it has not been heard since.
+  const bool is_repeat = std::exchange(unanswered_alarm_, now) != never && is_given_up;
+  if (!is_given_up && !std::exchange(is_alarmed_, true)) ack_wait_.reset();
+  if (!outage_ && !is_repeat)
+    outage_ = Outage{.began = now, .is_ahead_of_bfd = heartbeat_ == Heartbeat::heard};
 }
 
 // A link that failed along with the lost one fell silent well before that was noticed.

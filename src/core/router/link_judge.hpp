@@ -155,6 +155,7 @@ class LinkJudge {
   void follow_later_outage(const ConnectionHealth& health, Instant now);
   [[nodiscard]] bool has_tcp_shown_a_cut(const ConnectionHealth& health) const;
   void go_on_waiting(const ConnectionHealth& health, Instant now);
+  void take_alarm(bool is_given_up, Instant now);
   void weigh_accusation(const ConnectionHealth& health);
   void prove_outage(Instant now);
   [[nodiscard]] Duration patience(const ConnectionHealth& health) const;
