@@ -64,9 +64,13 @@ void Originator::run_slice(std::size_t rows_in_a_slice) {
   if (may_originate_default_) follow_exits();
 }
 
+bool Originator::has_exit(Family family, std::optional<Slot> without) const {
+  return has_providers_default(table_, family, without);
+}
+
 std::vector<std::uint32_t> Originator::reranked_default(Family family) const {
   std::vector<std::uint32_t> offer = own_offer(Prefix::default_route(family));
-  if (!rank_own_default(offer, has_providers_default(table_, family))) offer.clear();
+  if (!rank_own_default(offer, has_exit(family))) offer.clear();
   return offer;
 }
 

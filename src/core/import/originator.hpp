@@ -38,6 +38,8 @@ class Originator {
   [[nodiscard]] bool is_listed(const Prefix& prefix) const;
   // And the latest list has it too.
   [[nodiscard]] bool stays_listed(const Prefix& prefix) const;
+  // Whether a provider's default route would lie behind ours, the neighbor in that slot aside.
+  [[nodiscard]] bool has_exit(Family family, std::optional<Slot> without = {}) const;
 
   static void pack_own(const Attributes& attributes, std::vector<std::uint32_t>& offer,
                        bool is_default = false);

@@ -125,10 +125,8 @@ class Plan {
       const bool has_provider = provided_families()[route.prefix.family()];
       Originator::pack_default(*candidate_->config, has_provider, words);
     }
-    if (is_default) {
-      const Table& table = router_.rib().table();
-      rank_own_default(words, has_providers_default(table, route.prefix.family(), lost_slot()));
-    }
+    if (is_default)
+      rank_own_default(words, router_.originator().has_exit(route.prefix.family(), lost_slot()));
     forecast_->add({{&route.prefix, 1}, 1, selection_.find(route.prefix), words});
   }
 
