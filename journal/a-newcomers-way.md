@@ -49,7 +49,7 @@ It was upgraded twice, and then each of its Kestrel neighbors once. No session e
 ## The lab
 
 `scenarios/bad-links` passed with `--forwarding`, with `--bird 0.3` as well, and with `--bird 0.5 --bfd`. `--as-rel` gave the same files with CRLF and a byte order mark as without.
-It refused eight kinds of bad line by their numbers, and named a cycle. The warning came at 301 daemons on four cores, and not at 300.
+It refused nine bad lines by their numbers, and named a cycle. The warning came at 301 daemons on four cores, and not at 300.
 
 **The time table missed the longest waits of that scenario.** It called 11, 6 and 31 s `unknown`, because it knew nothing of poor links. The daemons' summaries already count those, so the lab now notes when the count falls, and calls the time before that a `penalty`.
 The first of the three was an accident of the scenario, which muted a link within 10 s of its cut. This is `kestrel-lab run scenarios/bad-links --forwarding` at 101a901f, in seconds, without the first two flaps.
