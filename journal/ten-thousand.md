@@ -114,3 +114,8 @@ Each reset that was read was an expired hold timer, or followed from one. None c
 | Unknown, as in [bug 564](bugs/564-a-dense-start-resets-a-session.md) | One session in slice E's cold start, where no keepalive was over 21 s late |
 
 A longer cover would trade resets for dead routes, so it was not tried. [The run of the 10,000](where-the-time-goes.md#10000-daemons-with-longer-windows) answers question 6. All these runs took 66 core-hours.
+
+## Why is the heal slow?
+
+8. What do the 10,000 compute behind their gates in a heal and a cold start, and why was the prototype faster? The heal is slow only at full size, so that takes 50 machines. Ten more try changes to the cold start.
+   The guess is that the long partition let catalogs expire, so that the heal was half a cold start. A trial build counts records by kind, and has a switch for each difference from the prototype.
