@@ -1,5 +1,7 @@
 #include "core/order/gates.hpp"
 
+#include "core/order/sweeping.hpp"
+
 namespace kestrel {
 
 // What a neighbor with no part in the order causes starts no wave.
@@ -33,9 +35,10 @@ bool Gates::is_stopped(RowId row) const {
 }
 
 void Gates::review(std::span<const Decision> decisions, const RowSet& brought) {
+  const bool takes_all = order_.is_waiting() && sweeps(order_.sizes());
   for (const auto [row, before, after] : decisions) {
     if (before == after) continue;
-    if (brought.has(row) || is_stopped(row)) {
+    if (takes_all || brought.has(row) || is_stopped(row)) {
       of_wave_.add(row);
     } else {
       of_wave_.remove(row);
@@ -65,7 +68,9 @@ SlotMask Gates::stop(RowId row, Due due) {
   stop_at(goes_up ? Stage::below : Stage::above, due.colleagues);
   stop_at(Stage::up, due.upward);
   stop_at(Stage::down, due.downward);
-  if (stopped != 0) stopped_.at(std::to_underlying(first)).add(row);
+  if (stopped == 0) return 0;
+  of_wave_.add(row);  // if it is swept along
+  stopped_.at(std::to_underlying(first)).add(row);
   return stopped;
 }
 

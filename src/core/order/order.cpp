@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "core/order/sweeping.hpp"
+
 namespace kestrel {
 namespace {
 
@@ -161,8 +163,8 @@ bool Order::starts_wave(Slot cause, Change change) {
 
 void Order::begin_transfer(Slot slot, Transfer transfer) {
   const bool is_first = !std::exchange(parties_.at(slot).has_had_table, true);
-  const bool is_large =
-      transfer.rows > sizes_.large || (is_first && transfer.prefixes > sizes_.large_first_table);
+  const bool is_large = sweeps(sizes_) || transfer.rows > sizes_.large ||
+                        (is_first && transfer.prefixes > sizes_.large_first_table);
   if (!is_large || abstains_ || !takes_part(slot)) return;
   if (!prolong_spell() && !is_in_wave_) return;
   parties_[slot].lowest = below;
