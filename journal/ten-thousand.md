@@ -119,3 +119,5 @@ A longer cover would trade resets for dead routes, so it was not tried. [The run
 
 8. What do the 10,000 compute behind their gates in a heal and a cold start, and why was the prototype faster? The heal is slow only at full size, so that takes 50 machines. Ten more try changes to the cold start.
    The guess is that the long partition let catalogs expire, so that the heal was half a cold start. A trial build counts records by kind, and has a switch for each difference from the prototype.
+
+The guess was right, and [there were two more causes](leaks-from-a-wave.md).

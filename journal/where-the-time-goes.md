@@ -258,8 +258,8 @@ The limits are the study's. No time went to disks.
 **Every target is missed, and every repair took longer than with e0211dd8.** Promise 2 broke in the partition, with 282 late withdrawals of up to about 16 s, against 2,060. Promise 3 broke in the cold start and the heal, whose tables were not yet right when its window ended.
 Routers lacked routes in the partition for 12,400 router-seconds, against 5,200. At rest the median machine is 21% busy, and loses another 6% to the hypervisor.
 
-**The heal is probably a real regression at this size.** The cold start cost 26% more processor time than 092710af's, for as many messages. Even if all of that is the machines, the heal took half as long again as e0211dd8's, and no machine lost over a third of that heal's time.
-In its first 45 s the cores were over 85% busy, and yet only 1.7 billion routes changed, against 14 billion in e0211dd8's first 45 s. The changes came just after the wave's limit of 45 s. What the daemons computed behind the gates was not profiled, and that is the next thing to do.
+**The heal looked like a regression at this size.** The cold start cost 26% more processor time than 092710af's, for as many messages. Even if all of that is the machines, the heal took half as long again as e0211dd8's, and no machine lost over a third of that heal's time.
+In its first 45 s the cores were over 85% busy, and yet only 1.7 billion routes changed, against 14 billion in e0211dd8's first 45 s. The changes came just after the wave's limit of 45 s. What the daemons computed behind the gates was not profiled in this run. [Later runs](leaks-from-a-wave.md) showed that they were fetching catalogs, which only this longer partition had let expire, so the two heals cannot be compared.
 [Among 2,000 daemons](ten-thousand.md#among-2000-daemons) a heal ends well within that limit, and is faster than before.
 
 The last routers of the cold start, the partition and the heal waited for a core. The return's waited 12 s for a hold while the cores were half idle, where 092710af's whole return took 4.2 s. The cut's waited for a session that ended by its hold timer.
