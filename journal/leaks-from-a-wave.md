@@ -7,20 +7,20 @@ In the heal, the cores were busy for 45 s while few routes changed. There were t
 
 [A trial build](experiments/counting-a-waves-leaks.patch) counts turns and records by kind, and has a switch for each rule that the prototype lacked. The switches can change while the mesh runs.
 All runs used one set of 50 two-core machines in two sites, with 40 ms and 0.1% loss between them. The mesh has seed 9210, and every round repeats the same partition.
-**Each row is one run.** The machines differ in speed by up to a factor of two, and one often lost a quarter to a half of its time to the hypervisor. Counts are means for a daemon.
+They and ten more took 74 core-hours. **Each row is one run.** The machines differ in speed by up to a factor of two, and one often lost a quarter to a half of its time to the hypervisor. Counts are means for a daemon.
 
 ## The heal was half a cold start
 
-A catalog is dropped 60 to 120 s after its last route. The slow heal came 115 s after its partition, and the heal of e0211dd8 after only 75 s, before the drop. **So those two runs cannot be compared.**
+A daemon looks for unused catalogs once a minute, and drops those that it finds twice. The slow heal came 115 s after its partition, and the heal of e0211dd8 after only 75 s, which by the clock was before the second look. **So those two runs cannot be compared.**
 
 | 1c40577d | heal, s | CPU-s | catalogs fetched | turns |
 | --- | --- | --- | --- | --- |
-| after 115 s, when each daemon has dropped 2,100 catalogs | 85 | 3,800 | 2,200 | 900 |
+| after 115 s, when each daemon has dropped 2,100 catalogs | 87 | 3,890 | 2,200 | 900 |
 | after 80 s, with a switch that keeps them | 36 | 1,580 | 1 | 460 |
 | the same after 65 s, later on | 44 | | 0.5 | 490 |
 
 In the slow heal's first 45 s, a daemon took 400 turns. It read 4,200 names and fetched 1,700 catalogs, but got only a sixth of its announcements. After 25 s, 61% of the daemons were waiting for providers and peers, and 32% for colleagues. Only 4% were free.
-The profile is flat. On two machines the daemons' own code and libraries had 39 and 51% of the samples, their system calls 24%, and the tunnels 11 and 13%. The largest function of ours was `name_stopped_routes`, with 3%.
+The profile is flat. On two machines the daemons' own code and libraries had 39 and 51% of the samples, the kernel 24% on their behalf, and the tunnels 11 and 13%. The largest function of ours was `name_stopped_routes`, with 3%.
 
 ## The limit of 45 s breaks the wave
 
@@ -54,9 +54,9 @@ Both ran with the heal after 115 s, so with catalogs dropped. Cells are seconds,
 | --- | --- | --- | --- | --- |
 | 1c40577d, before | 128; 5,300 | 35; 1,690 | | broken |
 | sweeping | 112; 4,170 | 27; 1,370 | 72; 2,930 | kept |
-| 1c40577d, after | 127; 5,030 | 36; 1,810 | 85; 3,800 | broken |
+| 1c40577d, after | 130; 5,160 | 36; 1,840 | 87; 3,890 | broken |
 
-The runs of 1c40577d are the trial build with no switch that alters the order. They lack the records of two machines and of one. Every cold start and both heals broke promise 3.
+The runs of 1c40577d are the trial build with no switch that alters the order. The first lacks the records of two machines. Every cold start and both heals broke promise 3.
 With sweeping, one daemon lost three sessions in the cold start. The slowest machine's keepalives were 38 s late, [as in earlier resets](ten-thousand.md#why-sessions-were-reset). The first run of 1c40577d had resets too, and the second had none.
 
 | 2,000 daemons on ten machines, in turn | cold start | partition | heal, with catalogs |
@@ -64,7 +64,7 @@ With sweeping, one daemon lost three sessions in the cold start. The slowest mac
 | sweeping | 69; 600 | 13; 137 | 11; 101 |
 | 1c40577d | 80; 650 | 18; 184 | 22; 191 |
 | sweeping | 63; 520 | 20; 171 | 15; 119 |
-U3
+| 1c40577d | 81; 640 | 23; 211 | 14; 135 |
 
 ## The cold start
 
@@ -80,7 +80,9 @@ These are the 2,000 daemons with the trial build. Equal builds took 70 to 97 s, 
 | those, with names past the gates | 64 | 14.0 | 670 | 1.4 |
 
 **A wrong guess: that names which pass the gates make the trickle.** They are most of what a daemon reads behind its gates, but stopping them gains nothing. The catalogs must be fetched either way.
-ECOLD
+
+The 10,000 started once with sweeping and a limit of 150 s, which took 100 s. Nobody reached that limit, but a daemon still gave up 1.7 waits for single neighbors, most from 20 s on, and began ten waves.
+So the patience for one neighbor is too short there as well. Three times as much was tried once, but two machines started late and spoiled that cold start. One of them checked only part of its tables in that mesh's rounds, which are the second and third rows of the rules above.
 
 ## What is left
 
