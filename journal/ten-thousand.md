@@ -121,3 +121,8 @@ A longer cover would trade resets for dead routes, so it was not tried. [The run
    The guess is that the long partition let catalogs expire, so that the heal was half a cold start. A trial build counts records by kind, and has a switch for each difference from the prototype.
 
 The guess was right, and [there were two more causes](leaks-from-a-wave.md).
+
+## What holds in the end?
+
+9. Do the 10,000 keep promise 2, and heal within 60 s, if waves sweep and catalogs are kept? Are their repairs faster than e0211dd8's when both heal equally late? Both run in turn on one set of 50 machines.
+10. How many daemons can such machines carry and keep all five promises? A second set of 50 runs smaller meshes.
