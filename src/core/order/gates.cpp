@@ -1,7 +1,5 @@
 #include "core/order/gates.hpp"
 
-#include "core/order/sweeping.hpp"
-
 namespace kestrel {
 
 // What a neighbor with no part in the order causes starts no wave.
@@ -35,7 +33,7 @@ bool Gates::is_stopped(RowId row) const {
 }
 
 void Gates::review(std::span<const Decision> decisions, const RowSet& brought) {
-  const bool takes_all = order_.is_waiting() && sweeps(order_.sizes());
+  const bool takes_all = order_.is_waiting() && order_.sizes().sweeps;
   for (const auto [row, before, after] : decisions) {
     if (before == after) continue;
     if (takes_all || brought.has(row) || is_stopped(row)) {

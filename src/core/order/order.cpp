@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "core/order/sweeping.hpp"
-
 namespace kestrel {
 namespace {
 
@@ -163,7 +161,7 @@ bool Order::starts_wave(Slot cause, Change change) {
 
 void Order::begin_transfer(Slot slot, Transfer transfer) {
   const bool is_first = !std::exchange(parties_.at(slot).has_had_table, true);
-  const bool is_large = sweeps(sizes_) || transfer.rows > sizes_.large ||
+  const bool is_large = sizes_.sweeps || transfer.rows > sizes_.large ||
                         (is_first && transfer.prefixes > sizes_.large_first_table);
   if (!is_large || abstains_ || !takes_part(slot)) return;
   if (!prolong_spell() && !is_in_wave_) return;

@@ -28,14 +28,20 @@ class Order {
     unsigned round_trips = 100;
     unsigned stretch = 1;  // of the patience for a neighbor
     Duration longest_wait = Seconds{10};
+    bool is_packed = false;
+    // A wave takes every change along, whatever its cause. A row that left it would cost each later
+    // router a turn and a hold, and a few such rows start another (journal/leaks-from-a-wave.md).
+    bool sweeps = false;
 
     // There a router decides few rows in a second, and is seconds late with each step. Round trips
     // no longer count, but each small table that goes alone costs every router a turn.
-    static constexpr Sizes on_a_packed_host() { return {64, 0, 0}; }
+    static constexpr Sizes on_a_packed_host() {
+      return {.large = 64, .large_first_table = 0, .round_trips = 0, .is_packed = true};
+    }
     // There the routers before us are waiting for a core. A wave that is given up half way costs
     // more than none (journal/waves-under-overload.md).
     [[nodiscard]] constexpr Sizes under_overload() const {
-      return {large, large_first_table, round_trips, 10, Seconds{45}};
+      return {large, large_first_table, round_trips, 10, Seconds{45}, is_packed, is_packed};
     }
   };
   struct Transfer {

@@ -1,6 +1,5 @@
 // How one bank's recipients wait for a wave (core/order).
 
-#include "core/order/sweeping.hpp"
 #include "core/output/outbox.hpp"
 #include "core/output/rounds.hpp"
 
@@ -19,7 +18,7 @@ SlotMask Outbox::could_loop_with(RowId row) const {
 // Withdrawals wait too, or each would set its recipient trying backups that are about to go. But a
 // deadline passes every gate.
 void Outbox::stop_at_gates(RowId row, Ruling& ruling) {
-  if (!gates_.of_wave().has(row) && !sweeps(gates_.order().sizes())) {
+  if (!gates_.of_wave().has(row) && !gates_.order().sizes().sweeps) {
     if ((ruling.announce & ~holdings_[row].holders) != 0) stopped_.adding.add(row);
     return;
   }

@@ -245,14 +245,7 @@ Instant Housekeeper::drop_catalogs(Instant now) {
   if (now < next_drop_ && (forgotten_.empty() || now < next_look_at_forgotten_)) return next_drop_;
   if (now >= next_drop_) {
     next_drop_ = now + drop_interval;
-    forgotten_.clear();
-    for (const auto& catalog : table.catalogs.all()) {
-      if (catalog == nullptr) continue;
-      catalog->idle_rounds = is_unused(*catalog) ? std::min(catalog->idle_rounds + 1, 2) : 0;
-      if (catalog->idle_rounds < 2) continue;
-      parts_.exporter.forget(*catalog);
-      forgotten_.push_back(catalog->id);
-    }
+    forget_idle_catalogs();
   }
   // The neighbors forget on clocks of their own. Their FORGET brings a turn, as a KEEPALIVE does.
   std::size_t pages = 0;
@@ -266,6 +259,27 @@ Instant Housekeeper::drop_catalogs(Instant now) {
   if (pages != 0) plan_freeing_ids(now);  // the dead ones are now a larger share
   next_look_at_forgotten_ = now + between_looks_at_forgotten;
   return pages != 0 ? now : next_drop_;  // the other jobs may have become due sooner
+}
+
+// On a packed host, fetching them again would be most of a heal. So there they all stay while they
+// take little more room than the table has needed before (journal/leaks-from-a-wave.md).
+void Housekeeper::forget_idle_catalogs() {
+  Table& table = parts_.table;
+  forgotten_.clear();
+  std::size_t entries = 0;
+  std::size_t in_use = 0;
+  for (const auto& catalog : table.catalogs.all()) {
+    if (catalog == nullptr) continue;
+    catalog->idle_rounds = is_unused(*catalog) ? std::min(catalog->idle_rounds + 1, 2) : 0;
+    entries += catalog->size;
+    if (catalog->idle_rounds == 0) in_use += catalog->size;
+    if (catalog->idle_rounds == 2) forgotten_.push_back(catalog->id);
+  }
+  most_entries_ = std::max(most_entries_, in_use);
+  if (parts_.exporter.order().sizes().is_packed && !table.budget.is_short() &&
+      entries <= most_entries_ + most_entries_ / 4)
+    forgotten_.clear();
+  for (const CatalogId id : forgotten_) parts_.exporter.forget(table.catalogs[id]);
 }
 
 // No offer bears its name.

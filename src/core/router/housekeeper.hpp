@@ -50,6 +50,7 @@ class Housekeeper {
   void free_ids_in(PageId page);
   void release_vacant_pages();
   Instant drop_catalogs(Instant now);
+  void forget_idle_catalogs();
   [[nodiscard]] bool is_unused(const Catalog& catalog) const;
   std::size_t drop(Catalog& catalog);
 
@@ -75,6 +76,7 @@ class Housekeeper {
   std::size_t most_pages_ = 0;  // in use, since vacant ones were last released
 
   Instant next_drop_ = never;
+  std::size_t most_entries_ = 0;      // of the catalogs that were in use at one look
   std::vector<CatalogId> forgotten_;  // unused, and dropped once the neighbors have forgotten them
   Instant next_look_at_forgotten_;
 };

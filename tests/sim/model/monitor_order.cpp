@@ -132,9 +132,9 @@ void Monitor::check_done(const LiveSession& session, std::uint8_t stage) const {
   }
 }
 
-// Until when the prefix may have waited for a wave.
+// Until when the prefix may have waited for a wave. One that sweeps takes any prefix along.
 Instant Monitor::end_of_gates(const Prefix& prefix) const {
-  if (!of_wave_.contains(prefix)) return Instant::min();
+  if (!of_wave_.contains(prefix) && !router_.output().order().sizes().sweeps) return Instant::min();
   const Instant now = witness_.world.now();
   Duration round_trip{};
   // A link that has just failed may have set the time to gather.

@@ -77,6 +77,46 @@ TEST_F(LabeledShop, TheirMemoryIsBackAboutTwoMinutesAfterTheLastRoute) {
   }
 }
 
+// An origin and its provider, whose table has been in use for two minutes.
+struct PackedPair : testing::Test {
+  static constexpr std::uint32_t table_size = 2000;
+
+  PackedPair() {
+    net.sell_transit(provider, origin);
+    originate_from(0);
+  }
+
+  void originate_from(std::uint32_t first) {
+    auto& originated = net.node(origin).edit().originated;
+    originated.clear();
+    for (std::uint32_t at = 0; at < table_size; ++at) originated[numbered(first + at)];
+    net.advance(Seconds{130});
+  }
+
+  SimulatedExchange net{Seed{1}, {.temper = {.sizes = Order::Sizes::on_a_packed_host()}}};
+  RouterIndex origin = net.add_router(Asn{100});
+  RouterIndex provider = net.add_router(Asn{200});
+};
+
+TEST_F(PackedPair, NoCatalogIsFetchedAgainAfterALongCut) {
+  const std::uint64_t bodies = net.total().bodies;
+  net.cut_link(origin, provider);
+  net.advance(Seconds{600});
+  ASSERT_FALSE(net.route(provider, to_string(numbered(0))));
+  net.restore_link(origin, provider);
+  net.settle();
+
+  EXPECT_TRUE(net.route(provider, to_string(numbered(0))));
+  EXPECT_EQ(net.total().bodies, bodies);
+}
+
+TEST_F(PackedPair, CatalogsThatOthersHaveReplacedStillGo) {
+  for (std::uint32_t next = 1; next <= 8; ++next) originate_from(next * table_size);
+  net.advance(Seconds{130});
+
+  EXPECT_LT(net.node(provider).monitor().ids_in_use(), 2 * table_size);
+}
+
 TEST(Catalogs, MemoryStaysFlatAlongAChainUnderEndlessNewPrefixes) {
   constexpr RouterIndex routers = 5;
   constexpr std::uint32_t table_size = 2000;

@@ -296,6 +296,25 @@ TEST_F(OverloadedCarrier, AWithdrawalWaitsNoLongerThanOnOtherHosts) {
               AllOf(Gt(2s), Le(10s)));
 }
 
+struct PackedCarrier : Carrier {
+  PackedCarrier() : Carrier{Order::Sizes::on_a_packed_host().under_overload()} {}
+};
+
+TEST_F(PackedCarrier, AnUnrelatedRouteWaitsForAStuckNeighborOnlyUntilThatIsGivenUp) {
+  stall(left);
+  net.originate(shop, prefix_of(shop, 1));
+
+  EXPECT_THAT(time_until([&] { return net.route(reader, prefix_of(shop, 1)).has_value(); }),
+              AllOf(Gt(2s), Le(19s)));
+}
+
+TEST_F(PackedCarrier, AnUnrelatedWithdrawalPassesClosedGatesBeforeItsDeadline) {
+  keep_gates_closed();
+  net.withdraw(shop, prefix_of(shop));
+
+  EXPECT_THAT(time_until([&] { return !net.route(top, prefix_of(shop)); }), AllOf(Gt(2s), Le(10s)));
+}
+
 TEST_F(Carrier, NewRoutesPassGatesThatTwoNeighborsKeepClosed) {
   keep_gates_closed();
   EXPECT_THAT(time_for_many(shop), AllOf(Gt(2s), Le(12s)));
