@@ -102,12 +102,16 @@ void Monitor::count_change(const Prefix& prefix) {
   just_changed_.clear();
 }
 
-// Only the router knows which changes it has taken out of a wave.
+// Only the router knows which changes it has taken out of a wave. One that sweeps takes along what
+// a held row may send meanwhile, but not what follows the hold.
 bool Monitor::is_let_pass(const Prefix& prefix) const {
   const Table& table = router_.rib().table();
   const PrefixId id = table.prefixes.find(prefix);
-  return id != PrefixIndex::absent &&
-         !router_.output().gates().of_wave().has(table.rows.row_of(id));
+  if (id == PrefixIndex::absent) return false;
+  const RowId row = table.rows.row_of(id);
+  const Exporter& output = router_.output();
+  return !output.gates().of_wave().has(row) ||
+         (output.order().sizes().sweeps && output.holds().active().has(row));
 }
 
 // No route leaves after "done": the neighbor has all that follows from what the router has read.
