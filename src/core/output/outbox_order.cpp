@@ -18,7 +18,8 @@ SlotMask Outbox::could_loop_with(RowId row) const {
 // Withdrawals wait too, or each would set its recipient trying backups that are about to go. But a
 // deadline passes every gate.
 void Outbox::stop_at_gates(RowId row, Ruling& ruling) {
-  if (!gates_.of_wave().has(row) && !gates_.order().sizes().sweeps) {
+  const bool sweeps = gates_.order().sizes().sweeps;
+  if (!gates_.of_wave().has(row) && !sweeps) {
     if ((ruling.announce & ~holdings_[row].holders) != 0) stopped_.adding.add(row);
     return;
   }
@@ -28,6 +29,13 @@ void Outbox::stop_at_gates(RowId row, Ruling& ruling) {
   if (due == 0) return;
   if ((due & holdings_[row].holders) != 0 && waits_.is_pressing(row))
     due &= ~holdings_[row].holders;
+  // No deadline ends the wait of a route that is our own, or that works but has become forbidden.
+  if (sweeps && (due & holdings_[row].holders) != 0) {
+    const OfferId held = waits_.held(row);
+    if (held != OfferId::none && table_.offers.source_of(held) == local_slot)
+      due &= ~holdings_[row].holders;
+    if (!waits_.has_deadline(row)) due &= ~ruling.withdraw;
+  }
   const SlotMask inside = due & recipients_.internal();
   const SlotMask downward = due & (recipients_.customers() | recipients_.collectors());
   const SlotMask stopped = gates_.stop(row, {inside, due & ~inside & ~downward, downward});

@@ -315,6 +315,26 @@ TEST_F(PackedCarrier, AnUnrelatedWithdrawalPassesClosedGatesBeforeItsDeadline) {
   EXPECT_THAT(time_until([&] { return !net.route(top, prefix_of(shop)); }), AllOf(Gt(2s), Le(10s)));
 }
 
+TEST_F(PackedCarrier, TheWithdrawalOfAnOwnRouteWaitsForNoWave) {
+  net.originate(carrier, prefix_of(carrier));
+  net.settle();
+  keep_gates_closed();
+  net.withdraw(carrier, prefix_of(carrier));
+
+  EXPECT_LT(time_until([&] { return !net.route(top, prefix_of(carrier)); }), 500ms);
+}
+
+TEST_F(PackedCarrier, NorDoesThatOfARouteWhoseSuccessorMayNotBeExported) {
+  const RouterIndex peer = net.add_router(Asn{700});
+  net.peer(carrier, peer);
+  net.sell_transit(peer, shop);
+  net.settle();
+  keep_gates_closed();
+  net.edit(carrier, peer).imports = {{.preference = 1000}};
+
+  EXPECT_LT(time_until([&] { return !net.route(top, prefix_of(shop)); }), 500ms);
+}
+
 TEST_F(Carrier, NewRoutesPassGatesThatTwoNeighborsKeepClosed) {
   keep_gates_closed();
   EXPECT_THAT(time_for_many(shop), AllOf(Gt(2s), Le(12s)));
