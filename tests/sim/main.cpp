@@ -22,6 +22,7 @@ struct CampaignOptions {
   bool has_features = false;
   bool has_route_server = false;
   bool has_liars = false;
+  bool sweeps = false;
   bool has_reflected_meds = false;
   bool has_upgrades = false;
   bool has_aggregates = false;
@@ -47,6 +48,7 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
                             .has_features = options.has_features,
                             .has_route_server = options.has_route_server,
                             .has_liars = options.has_liars,
+                            .sweeps = options.sweeps,
                             .has_reflected_meds = options.has_reflected_meds,
                             .has_upgrades = options.has_upgrades,
                             .has_aggregates = options.has_aggregates,
@@ -67,13 +69,14 @@ Tally run_seed(Seed seed, const CampaignOptions& options) {
 
 std::string hint_for(const CampaignOptions& options, std::uint64_t seed) {
   return fmt::format(
-      "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
+      "  replay: kestrel-sim campaign{}{}{}{}{}{}{}{}{}{}{}{}{} --first {} --narrate\n",
       options.has_storms ? " --storms" : "", options.has_overlaps ? " --overlaps" : "",
       options.has_reloads ? " --reloads" : "", options.has_features ? " --features" : "",
       options.has_route_server ? " --route-server" : "", options.has_liars ? " --liars" : "",
-      options.has_reflected_meds ? " --meds" : "", options.has_upgrades ? " --upgrades" : "",
-      options.has_quick_bfd ? " --quick-bfd" : "", options.has_aggregates ? " --aggregates" : "",
-      options.has_rests ? " --rests" : "", options.compares ? " --compare" : "", seed);
+      options.sweeps ? " --sweeps" : "", options.has_reflected_meds ? " --meds" : "",
+      options.has_upgrades ? " --upgrades" : "", options.has_quick_bfd ? " --quick-bfd" : "",
+      options.has_aggregates ? " --aggregates" : "", options.has_rests ? " --rests" : "",
+      options.compares ? " --compare" : "", seed);
 }
 
 int run_campaigns(const CampaignOptions& options) {
@@ -165,6 +168,7 @@ int main(int argc, char** argv) try {
   campaign->add_flag("--upgrades", options.has_upgrades,
                      "upgrade routers in the middle of their work");
   campaign->add_flag("--liars", options.has_liars, "some routers never answer, or falsely");
+  campaign->add_flag("--sweeps", options.sweeps, "waves are as on a packed host under overload");
   campaign->add_flag("--compare", options.compares, "the tables with catalogs and without")
       ->excludes("--meds");  // whose rule is negotiated only with catalogs
   campaign->add_flag("--narrate", options.is_narrated, "print the faults and the routers' logs");

@@ -21,6 +21,7 @@ class Campaign {
       features_.emplace(net_, layout_, origins_, std::bind_front(&Campaign::undo_later, this));
     }
     choose_sizes(Dice{seed_});
+    if (settings_.sweeps) sweep();
     if (settings_.has_liars) choose_liars();
     for (const auto& [one, other] : layout_.links) {
       if (settings_.has_rests && dice_.one_in(2)) net_.rest_bfd(one, other);
@@ -58,6 +59,15 @@ class Campaign {
     for (RouterIndex router = 0; router < net_.size(); ++router) {
       net_.node(router).temper.sizes = {.large = dice.pick(std::array<std::size_t, 3>{0, 4, 40}),
                                         .round_trips = dice.pick(std::array{0U, 0U, 0U, 5U})};
+    }
+  }
+
+  // The catalogs still expire, or the last check would take them for a leak.
+  void sweep() {
+    for (RouterIndex router = 0; router < net_.size(); ++router) {
+      std::optional<Order::Sizes>& sizes = net_.node(router).temper.sizes;
+      sizes = sizes.value_or(Order::Sizes{}).under_overload();
+      sizes->sweeps = true;
     }
   }
 

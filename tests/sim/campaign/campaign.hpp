@@ -14,6 +14,7 @@ struct CampaignSettings {
   bool has_features = false;  // see features.hpp
   bool has_route_server = false;
   bool has_liars = false;  // see world/liar.hpp
+  bool sweeps = false;     // see Order::Sizes
   bool has_reflected_meds = false;
   bool has_upgrades = false;
   bool has_aggregates = false;
