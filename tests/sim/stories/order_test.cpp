@@ -308,6 +308,15 @@ TEST_F(PackedCarrier, AnUnrelatedRouteWaitsForAStuckNeighborOnlyUntilThatIsGiven
               AllOf(Gt(2s), Le(19s)));
 }
 
+TEST_F(PackedCarrier, TheOldRoutesOfANewSessionWaitAsLong) {
+  const RouterIndex newcomer = net.add_router(Asn{700});
+  stall(left);
+  net.sell_transit(carrier, newcomer);
+
+  EXPECT_THAT(time_until([&] { return net.route(newcomer, prefix_of(shop)).has_value(); }),
+              AllOf(Gt(2s), Le(19s)));
+}
+
 TEST_F(PackedCarrier, AnUnrelatedWithdrawalPassesClosedGatesBeforeItsDeadline) {
   keep_gates_closed();
   net.withdraw(shop, prefix_of(shop));
