@@ -46,7 +46,7 @@ It was not taken, because stays [keep routers from flapping in step](bugs/1200-w
 ## The change
 
 On a host that is both packed and overloaded, a wave *sweeps*: it takes every change and every table along. That is the fourth row, without its other switches. Stays, deadlines and the withdrawals that end loops are as before.
-**An unrelated change then waits for the wave,** which the order was designed to avoid. That is less than 10 s at each router for a lost route, and up to 45 s for a new one. Its delay was not measured, and the simulator has not run with this rule.
+**An unrelated change then waits for the wave,** which the order was designed to avoid. That is less than 10 s at each router for a lost route, and up to 45 s for a new one. Its delay was not measured on real daemons. [A review](#what-a-review-found) added two exceptions.
 
 Both ran with the heal after 115 s, so with catalogs dropped. Cells are seconds, and then CPU-s.
 
@@ -84,9 +84,44 @@ These are the 2,000 daemons with the trial build. Equal builds took 70 to 97 s, 
 The 10,000 started once with sweeping and a limit of 150 s, which took 100 s. Nobody reached that limit, but a daemon still gave up 1.7 waits for single neighbors, most from 20 s on, and began ten waves.
 So the patience for one neighbor is too short there as well. Three times as much was tried once, but two machines started late and spoiled that cold start. One of them checked only part of its tables in that mesh's rounds, which are the second and third rows of the rules above.
 
+## What a review found
+
+Somebody who had not written the rule ran it in the simulator (`--sweeps`) and on real daemons.
+
+| finding | how it showed | what was done |
+| --- | --- | --- |
+| **The withdrawal of a router's own route waited for the whole wave,** since no deadline ends that wait | 5 of 300 seeds with liars broke promise 4 | Those who hold an own route hear of its change at once |
+| **So did that of a route which still works but has become forbidden,** as when a reload makes a peer's route the best | A story, written after reading why the first had no deadline | Such a withdrawal passes the gates |
+| A held row counts as part of the wave again once a gate has stopped it, so "done" can precede the end of its hold | 48 of 300 seeds | The monitor exempts a held row in a sweeping wave, as it does in any other. "Done" must not wait for a hold |
+| A router owed an answer 60 s after the last fault | Seed 130 of `--liars --sweeps` | Nothing. A liar asks for 30 s after its last route, and that wave lasted until 39 s, so this is probably the test's doing |
+
+The other 1,954 seeds passed, with storms, reloads, upgrades, liars, features, aggregates and route servers. They run without a packed host's catalogs and BFD.
+**The longer patience has the same weakness without sweeping,** though only for a wave's own rows. With it alone, 2 of 300 seeds with liars left a forbidden route for over the hold time plus 5 s, and one left a question unanswered. These were not traced, and the rules for other hosts were left alone.
+
+Four meshes of 130 daemons each ran on one core, and all passed the lab's checks. Every mesh had churn, which is a reload of the origin.
+
+| mesh | besides a partition and its heal |
+| --- | --- |
+| 300,000 prefixes | 25 random faults |
+| 30% of them e0211dd8 | the same. One stretch of faults with a long pause took 25 s to clean |
+| 30,000 prefixes, and 10% BIRD | 25 random faults |
+| 300,000 prefixes | 25 upgrades in both waves and during a partition of 150 s, and three paused routers |
+
+## Keeping catalogs
+
+A packed host now keeps its unused catalogs, unless memory is short or all catalogs together have a quarter more entries than were ever in use. So a partition of any length costs no fetch, and catalogs that others have replaced still go.
+
+| rule | why not |
+| --- | --- |
+| a longer timer | A longer partition beats it, and endless new prefixes would fill the neighbors' limits for names |
+| keeping them on every host | A withdrawn leak's memory would never return to a border router |
+
+The price is that a packed host, and any neighbor of its daemons, keeps a leak's catalogs until others replace them. An upgrade forgets how many were in use, so the upgraded daemon drops them as before.
+
+The heal of the 10,000 took 87 s with neither change. Keeping catalogs alone gave 36 s and sweeping alone 72 s, both in the trial build above. [Together they give about 22 s](where-the-time-goes.md#10000-daemons-at-the-end), on other machines.
+
 ## What is left
 
-- A heal after a partition of over a minute or two still fetches every lost catalog. Keeping catalogs while memory is plentiful would more than halve it, but a withdrawn leak's memory would return later. That was not built.
 - A limit that follows the wave's progress would keep long waves whole. A fixed one over 60 s would let two stuck neighbors break promise 3, so it was not taken.
 - Stays and the withdrawals that end loops cost a third of a partition's processor time.
-- Sweeping is one more switch on the host's load. Hosts with 30 to 85 daemons on a core may gain from it too, and were not tried.
+- Sweeping is one more switch on the host's load. Hosts with 30 to 85 daemons on a core would probably gain from it too: 7,000 daemons repair no faster than 10,000 on the same kind of machines.

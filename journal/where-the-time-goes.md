@@ -310,3 +310,8 @@ The last routers of the cold start, the partition and the heal waited for a core
 
 **The mesh survived the loss of a machine during a cut.** The machine was cut off from all others without warning, and the other 49 then passed their checks.
 Two daemons on one machine lost four healthy sessions in the cold start, when [their keepalives were up to 38 s late](ten-thousand.md#why-sessions-were-reset). One lab overran the heal's window by 24 s. It counted four more resets and all 12 false suspicions, and its examples are links of the cut member and the lost machine. It also gave the heal's last router as 139 s.
+
+## 10,000 daemons at the end
+
+With [sweeping waves and kept catalogs](leaks-from-a-wave.md), a first run took 82 s to start, 23 s for the partition and 22 s for the heal. It kept promise 2, and only the cold start broke promise 3.
+Two runs of e0211dd8 on the same machines and timing took 138, 39 and 65 s, and 99, 25 and 60 s.
