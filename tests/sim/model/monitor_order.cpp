@@ -102,12 +102,16 @@ void Monitor::count_change(const Prefix& prefix) {
   just_changed_.clear();
 }
 
-// Only the router knows which changes it has taken out of a wave.
+// Only the router knows which changes it has taken out of a wave. One that sweeps takes along what
+// a held row may send meanwhile, but not what follows the hold.
 bool Monitor::is_let_pass(const Prefix& prefix) const {
   const Table& table = router_.rib().table();
   const PrefixId id = table.prefixes.find(prefix);
-  return id != PrefixIndex::absent &&
-         !router_.output().gates().of_wave().has(table.rows.row_of(id));
+  if (id == PrefixIndex::absent) return false;
+  const RowId row = table.rows.row_of(id);
+  const Exporter& output = router_.output();
+  return !output.gates().of_wave().has(row) ||
+         (output.order().sizes().sweeps && output.holds().active().has(row));
 }
 
 // No route leaves after "done": the neighbor has all that follows from what the router has read.
@@ -132,9 +136,9 @@ void Monitor::check_done(const LiveSession& session, std::uint8_t stage) const {
   }
 }
 
-// Until when the prefix may have waited for a wave.
+// Until when the prefix may have waited for a wave. One that sweeps takes any prefix along.
 Instant Monitor::end_of_gates(const Prefix& prefix) const {
-  if (!of_wave_.contains(prefix)) return Instant::min();
+  if (!of_wave_.contains(prefix) && !router_.output().order().sizes().sweeps) return Instant::min();
   const Instant now = witness_.world.now();
   Duration round_trip{};
   // A link that has just failed may have set the time to gather.
