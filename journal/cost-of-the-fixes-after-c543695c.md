@@ -13,7 +13,7 @@ The newer code kept promises 1 to 4 in all three runs. The single runs' figures 
 
 ## At 1700af03
 
-The command is that of [the benchmarks](../docs/benchmarks.md#many-daemons). Both commits kept promises 1 to 4 in all three runs. No daemon is restarted in it, so it does not try promise 5.
+The command is that of [the benchmarks](figures-before-2545a932.md#many-daemons). Both commits kept promises 1 to 4 in all three runs. No daemon is restarted in it, so it does not try promise 5.
 
 | each run | c543695c | 1700af03 |
 | --- | --- | --- |
@@ -57,6 +57,6 @@ We kept it, since it brings the most crowded meshes much nearer to promise 2. Th
 
 ## In all, at 17d5fc66
 
-[The benchmarks](../docs/benchmarks.md#many-daemons) have the times of this commit and c543695c, from three runs each in turn. Promises 1 to 4 held in all six, and no session was reset.
+[The benchmarks](figures-before-2545a932.md#many-daemons) have the times of this commit and c543695c, from three runs each in turn. Promises 1 to 4 held in all six, and no session was reset.
 The mesh's repairs take a third to a half of c543695c's time after large faults, and its memory is 47.2 GiB in place of 46.3. That gain is the new core's.
 One router pays for it and for the fixes: its failover took 0.73, 0.91 and 0.94 s, against 0.54, 0.49 and 0.49, and it then had 138 to 146 MiB, against 115 to 119.

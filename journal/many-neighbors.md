@@ -51,7 +51,7 @@ Every client's table was checked. While compilers left the server about one core
 
 ## On a quiet machine
 
-[The manual](../docs/benchmarks.md#a-large-exchange) has the whole table. The server had four cores, the neighbors four others, and the two versions took turns.
+[The manual](figures-before-2545a932.md#a-large-exchange) has the whole table. The server had four cores, the neighbors four others, and the two versions took turns.
 Cells are the median and range of three runs. The later version also has other work of the same day.
 
 | | target | eac4b25f | after the changes below |

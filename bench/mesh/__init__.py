@@ -1,1 +1,1 @@
-"""The main job, and its plot."""
+"""The main job."""
