@@ -67,7 +67,7 @@ The machine's cores waited 526, 50 and 1 s for their host in the three old round
 | tag: drop | 2.5 | 2.33; 1.84; 1.85 | 1.7 | 30.44; 29.65; 21.13 | 3 of 3 |
 | reflector: load | 5 | 9.04; 6.72; 6.87 | 6.4 | 30.29; 29.79; 23.64 | 0 of 3 |
 | reflector: drop | 2.5 | 3.27; 2.34; 2.47 | 2.3 | 13.41; 8.74; 9.88 | 2 of 3 |
-| stagger: stagger | 1 | 0.43; 0.29; 0.28 | 29.4 | 76.64; 57.14; 39.58 | 3 of 3 |
+| stagger: after the last call | 1 | 0.43; 0.29; 0.28 | 29.4, from the first call | 76.64; 57.14; 39.58 | 3 of 3 |
 | reflector-paths: load | 6 | 8.77; 6.58; 6.21 | 6.4 | 57.19; 56.03; 37.35 | 0 of 3 |
 | server-paths: load | 7 | 6.47; 5.24; 6 | 5.9 | 109.36; 60.68; 47.2 | 3 of 3 |
 | server-tag: load | 5 | 4.44; 3.66; 3.08 | 3.3 | 71.53; 52.91; 53.1 | 3 of 3 |
