@@ -96,6 +96,7 @@ class Monitor : private NeighborObserver, private TableObserver {
     const Neighbor* neighbor = nullptr;
     const NeighborPlan* plan = nullptr;
     Instant suspect_deadline = never;  // promise 2's for its routes, while its link is suspect
+    Instant outage_deadline = never;   // the first of those in this suspicion
     Instant quarantined_since = never;
     std::uint64_t export_rules = 0;  // their fingerprint
     std::function<bool(const Prefix&)> hides{};
@@ -155,6 +156,7 @@ class Monitor : private NeighborObserver, private TableObserver {
                                              const Prefix& prefix) const;
   void check_last_resort(const LiveSession& session, const Prefix& prefix,
                          const Transcript::Told& told);
+  void note_end_during_outage(const Socket& socket, const Prefix& prefix);
   [[nodiscard]] Instant deadline_of(const Transcript::Told& told) const;
   [[nodiscard]] Instant latest_time_for(const Transcript::Told& told) const;
   void set_deadlines(const Prefix& prefix, const NeighborPlan* from, bool is_lost);

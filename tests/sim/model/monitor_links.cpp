@@ -22,6 +22,15 @@ Duration slack(const Socket& socket, Duration lag) {
 
 Duration detection_by(const Bfd& bfd) { return bfd.rests ? detection_at_rest : detection_with_bfd; }
 
+// By when the link must be suspect, if it has been broken and watched since `from`. A resting BFD
+// that stopped just before, as at a paused neighbor, is relied on until its own time is up.
+Instant end_of_detection(const Bfd& bfd, Instant from, bool had_bfd) {
+  if (had_bfd) return from + detection_by(bfd);
+  const bool was_relied_on = bfd.rests && bfd.heard_until < from;
+  return std::max(from + detection_without,
+                  was_relied_on ? bfd.heard_until + detection_at_rest : from);
+}
+
 // Nothing can then be sent that would need an answer.
 bool is_window_closed(const Socket& socket) {
   return socket.out.acknowledged == socket.out.known_read + socket.cable->traits.buffer;
@@ -35,8 +44,10 @@ void Monitor::link_judged(const Neighbor& neighbor) {
   const Socket& socket = *session.socket;
   link_regraded(neighbor);
   session.suspect_deadline = never;
+  const Instant earlier = std::exchange(session.outage_deadline, never);
   if (!neighbor.is_suspect()) return;
   session.suspect_deadline = last_heard_[index] + session.plan->hold_time + time_to_repair;
+  session.outage_deadline = std::min(earlier, session.suspect_deadline);
   ++tally_.suspicions;
   const Cable& cable = *socket.cable;
   const Duration sound_for =
@@ -143,10 +154,8 @@ void Monitor::check_links(Instant running_since, Duration worst_lag) const {
       check_suspect_link(session, since, late);
     } else if (broken_since != never && !is_window_closed(socket)) {
       const bool had_bfd = broken_since >= since && cable.bfd->was_heard_at(broken_since);
-      if (now - std::max(broken_since, since) >
-          (had_bfd ? detection_by(*cable.bfd) : detection_without) + late) {
+      if (now - late > end_of_detection(*cable.bfd, std::max(broken_since, since), had_bfd))
         fail(fmt::format("still uses its broken link to r{}", index));
-      }
     }
   }
 }

@@ -109,6 +109,7 @@ void Monitor::before_reading(Socket& socket, std::size_t count) {
           old != transcript.heard.end() &&
           (!statement.attributes || *old->second != *statement.attributes)) {
         transcript.just_ended.push_back(prefix);
+        note_end_during_outage(socket, prefix);
       }
       touched_[prefix] = true;
       changed_at_.try_emplace(prefix);

@@ -64,6 +64,19 @@ Instant Monitor::deadline_of(const Transcript::Told& told) const {
   return deadline;
 }
 
+// News that a suspect link delivers may be as old as its silence, so the router may count from that.
+void Monitor::note_end_during_outage(const Socket& socket, const Prefix& prefix) {
+  if (session_with(socket.cable->to) != &socket) return;
+  const LiveSession& source = sessions_.at(socket.cable->to);
+  if (source.outage_deadline == never) return;
+  for (const auto& [index, session] : sessions_) {
+    auto& all = session.socket->out.transcript.told;
+    if (const auto found = all.find(prefix);
+        found != all.end() && found->second.came_from(source.plan))
+      found->second.deadline = std::min(found->second.deadline, source.outage_deadline);
+  }
+}
+
 Instant Monitor::latest_time_for(const Transcript::Told& told) const {
   const Transcript::Claim claim = told.weakest_claim();
   Instant latest = std::min(claim.must_go_by, claim.due_by);

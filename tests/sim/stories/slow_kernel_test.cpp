@@ -53,6 +53,29 @@ TEST_F(SlowNorth, ARouteThatIsBeatenWhileItsSourceIsSilentKeepsTheDeadlineOfThat
   EXPECT_FALSE(net.route(reader, prefix));
 }
 
+TEST_F(SlowNorth, ARouteThatIsReplacedDuringACutKeepsTheDeadlineOfThatCut) {
+  stall_and_accept_the_backup(30s);
+  net.cut_link(north, shop);
+  net.originate(shop, prefix, {community(1, 1)});
+  net.advance(4s);
+  net.restore_link(north, shop);
+  net.advance(7s);
+  ASSERT_THAT(net.path(north, prefix), ElementsAre(Asn{300}));
+  EXPECT_TRUE(net.route(reader, prefix));
+  net.advance(3s);
+  EXPECT_FALSE(net.route(reader, prefix));
+  net.settle();
+}
+
+TEST_F(SlowNorth, ARouteThatReturnsUnchangedFromACutHasNoDeadline) {
+  stall_and_accept_the_backup(30s);
+  net.cut_link(north, shop);
+  net.advance(4s);
+  net.restore_link(north, shop);
+  net.settle();
+  EXPECT_EQ(net.total().last_resorts, 0);
+}
+
 TEST_F(SlowNorth, ANewExportRuleWithdrawsARouteWhoseReplacementWaitsForTheKernel) {
   stall_and_accept_the_backup(20s, 310);
   ASSERT_THAT(net.path(reader, prefix), ElementsAre(Asn{100}, Asn{300}));

@@ -53,6 +53,20 @@ TEST_F(Suspicion, APausedNeighborKeepsItsRoutes) {
   EXPECT_EQ(net.total().suspicions, 0);
 }
 
+TEST_F(Suspicion, ACutJustAfterAPauseIsNoticedWithinTheTimeOfARestingBfd) {
+  net.rest_bfd(north, shop);
+  for (int trial = 0; trial < 20; ++trial) {
+    net.pause(shop, 4s);
+    net.advance(100ms);
+    net.cut_link(north, shop);
+    net.advance(3200ms);
+    EXPECT_TRUE(uses_the_backup());
+    net.restore_link(north, shop);
+    net.settle();
+    net.advance(50ms);  // the monitor looks once a second
+  }
+}
+
 TEST_F(Suspicion, AFlappingLinkStaysOutOfUseUntilItIsSteady) {
   for (int flap = 0; flap < 20; ++flap) {
     net.cut_link(north, shop);
