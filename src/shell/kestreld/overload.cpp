@@ -14,12 +14,15 @@ bool Overload::count_kestrels() {
 
 void Overload::sample(Duration waited, Instant now) {
   constexpr Duration long_wait = Milliseconds{150};
-  if (waited - std::exchange(waited_, waited) < long_wait || now < next_count_) return;
-  const bool is_among_many = is_among_many_();
-  // Those that start with us may not be there yet.
-  next_count_ = now + (is_among_many ? Seconds{10} : Seconds{1});
+  if (waited - std::exchange(waited_, waited) < long_wait) return;
+  if (now >= next_count_) {
+    was_among_many_ = is_among_many_();
+    // Those that start with us may not be there yet. Once they are, all would count each other just
+    // as a repair begins.
+    next_count_ = now + (was_among_many_ ? Seconds{600} : Seconds{1});
+  }
   // Behind a closed gate a daemon has little to do, and so seldom waits for a core.
-  if (is_among_many) until_ = now + Order::Sizes{}.under_overload().longest_wait;
+  if (was_among_many_) until_ = now + Order::Sizes{}.under_overload().longest_wait;
 }
 
 }  // namespace kestrel

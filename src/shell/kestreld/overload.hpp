@@ -22,6 +22,7 @@ class Overload {
   static bool count_kestrels();
 
   std::function<bool()> is_among_many_;
+  bool was_among_many_ = false;
   Duration waited_{};
   Instant next_count_ = Instant::min();
   Instant until_ = Instant::min();

@@ -42,6 +42,21 @@ TEST_F(HostOverload, ItIsSeenSoonAfterTheOthersHaveStarted) {
   EXPECT_TRUE(after_waiting(1s));
 }
 
+TEST_F(HostOverload, ARepairDoesNotBeginWithAnotherCount) {
+  after_waiting(200ms);
+  now += 60s;
+  EXPECT_FALSE(after_waiting(20ms));
+  EXPECT_TRUE(after_waiting(200ms));
+  EXPECT_EQ(counts, 1);
+}
+
+TEST_F(HostOverload, AHostThatHasEmptiedIsSeenWithinTenMinutes) {
+  after_waiting(200ms);
+  is_among_many = false;
+  now += 10min;
+  EXPECT_FALSE(after_waiting(200ms));
+}
+
 TEST_F(HostOverload, ItLastsAsLongAsAWaveMay) {
   EXPECT_TRUE(after_waiting(200ms));
   EXPECT_TRUE(overload.holds_at(now + 44s));
