@@ -31,8 +31,8 @@ bool has_more_namesakes_on_a_core_than(int most, Census census) {
   if (sched_getaffinity(0, sizeof(ours), &ours) != 0) return false;
   const std::string own_name = name_of_process("/proc/self");
   double room = most * CPU_COUNT(&ours);
-  const int stride = census == Census::rough ? (CPU_COUNT(&ours) + 1) / 2 : 1;
-  int sharers = 0;
+  const int stride = (CPU_COUNT(&ours) + 1) / 2;
+  double unsampled = 0;  // the shares of our processors that those since the last sample have
   // The count ends once too few are left to fill the room, or a large mesh would cost its square.
   std::int64_t uncounted = most_processes();
   std::error_code error;
@@ -47,8 +47,11 @@ bool has_more_namesakes_on_a_core_than(int most, Census census) {
     if (sched_getaffinity(id, sizeof(shared), &shared) != 0) continue;
     const double theirs = CPU_COUNT(&shared);
     CPU_AND(&shared, &shared, &ours);
-    if (CPU_COUNT(&shared) == 0 || ++sharers % stride != 0) continue;
-    if (name_of_process(entry->path()) == own_name) room -= stride * CPU_COUNT(&shared) / theirs;
+    const double share = CPU_COUNT(&shared) / theirs;
+    const double sample = census == Census::rough ? stride : share;
+    if (share == 0 || (unsampled += share) < sample) continue;
+    unsampled -= sample;
+    if (name_of_process(entry->path()) == own_name) room -= sample;
   }
   return room < 0;
 }

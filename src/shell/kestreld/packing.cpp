@@ -16,7 +16,7 @@ Packing::Packing(EventLoop& loop, std::function<void(bool)> changed)
 // Often at first, since those that start with us may not be there yet.
 void Packing::count() {
   constexpr Duration longest_pause = Seconds{600};
-  const bool is_packed = has_more_namesakes_on_a_core_than(most_daemons_on_a_core);
+  const bool is_packed = has_more_namesakes_on_a_core_than(most_daemons_on_a_core, Census::rough);
   pause_ = is_packed ? longest_pause : std::min(4 * pause_, longest_pause);
   timer_.set(Clock::now() + pause_);
   if (std::exchange(is_packed_, is_packed) == is_packed) return;

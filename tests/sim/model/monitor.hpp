@@ -138,6 +138,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   void hear_marker(Socket& socket, const Transcript::Statement& statement);
   void excuse_others(const Transcript& delivering) const;
   void note_provenance(const Prefix& prefix);
+  void count_doubted_routes(const LiveSession& session);
   void count_change(const Prefix& prefix);
   void check_done(const LiveSession& session, std::uint8_t stage) const;
   [[nodiscard]] bool is_let_pass(const Prefix& prefix) const;

@@ -49,6 +49,7 @@ void Monitor::link_judged(const Neighbor& neighbor) {
   session.suspect_deadline = last_heard_[index] + session.plan->hold_time + time_to_repair;
   session.outage_deadline = std::min(earlier, session.suspect_deadline);
   ++tally_.suspicions;
+  if (earlier == never) count_doubted_routes(session);
   const Cable& cable = *socket.cable;
   const Duration sound_for =
       witness_.world.now() - std::max(cable.mended_at, cable.back->mended_at);

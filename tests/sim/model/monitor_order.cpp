@@ -102,6 +102,14 @@ void Monitor::count_change(const Prefix& prefix) {
   just_changed_.clear();
 }
 
+// So does a route in use whose link has become suspect.
+void Monitor::count_doubted_routes(const LiveSession& session) {
+  for (const auto& [prefix, attributes] : session.socket->in().transcript.heard) {
+    const std::optional<Route> route = installed(prefix);
+    if (route && route->from == session.plan && route != expected(prefix)) count_change(prefix);
+  }
+}
+
 // Only the router knows which changes it has taken out of a wave.
 bool Monitor::is_let_pass(const Prefix& prefix) const {
   const Table& table = router_.rib().table();

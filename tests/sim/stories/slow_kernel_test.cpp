@@ -59,10 +59,10 @@ TEST_F(SlowNorth, ARouteThatIsReplacedDuringACutKeepsTheDeadlineOfThatCut) {
   net.originate(shop, prefix, {community(1, 1)});
   net.advance(4s);
   net.restore_link(north, shop);
-  net.advance(7s);
+  net.advance(4s);
   ASSERT_THAT(net.path(north, prefix), ElementsAre(Asn{300}));
   EXPECT_TRUE(net.route(reader, prefix));
-  net.advance(3s);
+  net.advance(6s);
   EXPECT_FALSE(net.route(reader, prefix));
   net.settle();
 }
