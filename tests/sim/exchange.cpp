@@ -224,7 +224,9 @@ void SimulatedExchange::advance(Duration span) {
 }
 
 void SimulatedExchange::settle() {
+  witness_.end_of_whims = world_.now() + Seconds{30};
   advance(Seconds{60});
+  witness_.end_of_whims = never;
   check_converged();
 }
 

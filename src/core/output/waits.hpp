@@ -29,6 +29,7 @@ class Waits : private RowFollower {
   void add_bank(const Holdings& holdings) { banks_.push_back(&holdings); }
   // Only a kernel makes a wait last until its deadline, so only then is each holder's own kept.
   void expect_a_kernel();
+  [[nodiscard]] bool has_kernel() const { return has_kernel_; }
   void set_time(Instant now) { second_ = second_of(now_ = now); }
   [[nodiscard]] Instant now() const { return now_; }
   Crowding& crowding() { return crowding_; }

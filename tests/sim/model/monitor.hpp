@@ -42,6 +42,7 @@ struct Witness {
   std::map<std::pair<Asn, Asn>, Relationship> relationships;
   // From then on, a route that has not changed must not be sent again.
   Instant repeats_forbidden_since = never;
+  Instant end_of_whims = never;  // liars then stop asking unbidden, so that routers can come to rest
   std::function<void(RouterIndex)> on_route_change;
   std::map<Asn, Asn> second_numbers;  // to the first
   std::set<Asn> clients;              // of the route server, which makes them peers
@@ -138,7 +139,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   void hear_marker(Socket& socket, const Transcript::Statement& statement);
   void excuse_others(const Transcript& delivering) const;
   void note_provenance(const Prefix& prefix);
-  void count_doubted_routes(const LiveSession& session);
+  void count_moves(const LiveSession& session);
   void count_change(const Prefix& prefix);
   void check_done(const LiveSession& session, std::uint8_t stage) const;
   [[nodiscard]] bool is_let_pass(const Prefix& prefix) const;

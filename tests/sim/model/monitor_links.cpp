@@ -45,11 +45,11 @@ void Monitor::link_judged(const Neighbor& neighbor) {
   link_regraded(neighbor);
   session.suspect_deadline = never;
   const Instant earlier = std::exchange(session.outage_deadline, never);
+  if (neighbor.is_suspect() == (earlier == never)) count_moves(session);
   if (!neighbor.is_suspect()) return;
   session.suspect_deadline = last_heard_[index] + session.plan->hold_time + time_to_repair;
   session.outage_deadline = std::min(earlier, session.suspect_deadline);
   ++tally_.suspicions;
-  if (earlier == never) count_doubted_routes(session);
   const Cable& cable = *socket.cable;
   const Duration sound_for =
       witness_.world.now() - std::max(cable.mended_at, cable.back->mended_at);

@@ -50,7 +50,10 @@ void Monitor::hear_marker(Socket& socket, const Transcript::Statement& statement
     for (const Prefix& prefix : statement.prefixes) brought_at_[prefix] = witness_.world.now();
     of_wave_.insert(statement.prefixes.begin(), statement.prefixes.end());
   }
-  if (statement.end > transcript.end_of_wave || statement.end <= transcript.end_of_mixture) {
+  // A router that wakes from a pause may have given up on the sender, whose routes then count too.
+  const bool may_be_given_up = was_busy && transcript.heard_busy_at < running_since_;
+  if (statement.end > transcript.end_of_wave || statement.end <= transcript.end_of_mixture ||
+      may_be_given_up) {
     for (const Prefix& prefix : statement.prefixes) count_change(prefix);
   }
   if (statement.is_busy) transcript.heard_outside = statement.is_outside;
@@ -102,11 +105,10 @@ void Monitor::count_change(const Prefix& prefix) {
   just_changed_.clear();
 }
 
-// So does a route in use whose link has become suspect.
-void Monitor::count_doubted_routes(const LiveSession& session) {
+// So do the routes that must move because the link goes out of use, or returns.
+void Monitor::count_moves(const LiveSession& session) {
   for (const auto& [prefix, attributes] : session.socket->in().transcript.heard) {
-    const std::optional<Route> route = installed(prefix);
-    if (route && route->from == session.plan && route != expected(prefix)) count_change(prefix);
+    if (installed(prefix) != expected(prefix)) count_change(prefix);
   }
 }
 

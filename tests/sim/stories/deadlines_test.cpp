@@ -308,6 +308,56 @@ TEST(StalledServer, AClientHasNoDeadlineFromARouteThatItLeftWhenItsLinkBecameSus
   EXPECT_THAT(net.path(reader, prefix), ElementsAre(Asn{400}));
 }
 
+TEST(StalledServer, AClientsReplacedRouteHasItsFullTimeThoughAnOwnRouteFollowsAtOnce) {
+  for (const bool is_second_choice : {false, true}) {
+    SimulatedExchange net{Seed{7}, {.hold_time = 9s}};
+    const auto [server, best, origin, reader] =
+        net.add_members(Asn{100}, Asn{200}, Asn{300}, Asn{400});
+    net.node(server).temper.kernel_time = 1ms;
+    for (const RouterIndex client : {best, origin, reader}) {
+      net.connect(server, client, Relationship::route_server_client);
+      net.edit(client, server).route_groups = false;
+    }
+    for (const RouterIndex client : {origin, reader})
+      net.edit(server, client).exports = {{.path_contains = Asn{200}, .reject = true}};
+    net.edit(server, best).exports = {{.path_contains = Asn{300}, .reject = true}};
+    if (is_second_choice) net.originate(best, prefix);
+    net.originate(origin, prefix);
+    net.settle();
+
+    net.node(server).stall_kernel(25s);
+    net.pause(server, 1s);
+    net.originate(origin, prefix, {community(1, 1)});
+    net.originate(server, prefix);
+    net.advance(8s);
+    EXPECT_THAT(net.path(reader, prefix), ElementsAre(Asn{300}));
+    net.advance(7s);
+    EXPECT_FALSE(net.route(reader, prefix));
+    net.settle();
+  }
+}
+
+TEST(StalledServer, AClientLosesASecondChoiceInTimeWhileAnOwnRouteWaits) {
+  SimulatedExchange net{Seed{7}, {.hold_time = 9s}};
+  const auto [server, best, origin, reader] =
+      net.add_members(Asn{100}, Asn{200}, Asn{300}, Asn{400});
+  net.node(server).temper.kernel_time = 1ms;
+  for (const RouterIndex client : {best, origin, reader})
+    net.connect(server, client, Relationship::route_server_client);
+  net.edit(server, reader).exports = {{.path_contains = Asn{200}, .reject = true}};
+  for (const RouterIndex client : {best, origin}) net.originate(client, prefix);
+  net.settle();
+
+  net.node(server).stall_kernel(25s);
+  net.originate(server, prefix);
+  net.advance(1s);
+  net.withdraw(origin, prefix);
+  net.advance(14s);
+  EXPECT_FALSE(net.route(reader, prefix));
+  EXPECT_THAT(net.path(origin, prefix), ElementsAre(Asn{200}));
+  net.settle();
+}
+
 TEST(StalledServer, AClientThatRefusesTheWaitingRouteLosesItsLastOtherAtOnce) {
   SimulatedExchange net{Seed{7}, {.hold_time = 9s}};
   const auto [server, customer, first, second, reader] =

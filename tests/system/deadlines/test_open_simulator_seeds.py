@@ -50,13 +50,6 @@ def test_untraced_seeds_with_meds_settle(seed: int) -> None:
         assert "promise 3:" not in report
 
 
-@known_race("bug 816")
-def test_a_client_is_not_withdrawn_a_route_with_time_to_spare() -> None:
-    report = report_on(8100015000, "--reloads", "--route-server", patience=1200)
-    with symptom():
-        assert "with time to spare" not in report
-
-
 @known_race("the simulator's open seeds")
 @pytest.mark.parametrize("seed, option, words", [
     (8100113154, "--features", "its kernel has"), (8100195118, "--route-server", "has kept")])
