@@ -42,7 +42,8 @@ struct Witness {
   std::map<std::pair<Asn, Asn>, Relationship> relationships;
   // From then on, a route that has not changed must not be sent again.
   Instant repeats_forbidden_since = never;
-  Instant end_of_whims = never;  // liars then stop asking unbidden, so that routers can come to rest
+  Instant end_of_whims =
+      never;  // liars then stop asking unbidden, so that routers can come to rest
   std::function<void(RouterIndex)> on_route_change;
   std::map<Asn, Asn> second_numbers;  // to the first
   std::set<Asn> clients;              // of the route server, which makes them peers

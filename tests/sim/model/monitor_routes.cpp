@@ -64,7 +64,8 @@ Instant Monitor::deadline_of(const Transcript::Told& told) const {
   return deadline;
 }
 
-// News that a suspect link delivers may be as old as its silence, so the router may count from that.
+// News that a suspect link delivers may be as old as its silence, so the router may count from
+// that.
 void Monitor::note_end_during_outage(const Socket& socket, const Prefix& prefix) {
   if (session_with(socket.cable->to) != &socket) return;
   const LiveSession& source = sessions_.at(socket.cable->to);

@@ -73,7 +73,8 @@ Buffer Liar::invent(Conduct conduct, Socket& socket) {
   if (conduct == Conduct::stalling) {
     if (!numbers.empty()) records = catalogs::wait_record(*numbers.begin());
     numbers.clear();
-  } else if (Instant& next = next_whim_[socket.cable->to]; next <= now && now < std::min(whims_until_, witness_.end_of_whims)) {
+  } else if (Instant& next = next_whim_[socket.cable->to];
+             next <= now && now < std::min(whims_until_, witness_.end_of_whims)) {
     next = now + dice.up_to(Seconds{3});
     records = catalogs::joined(random_blame(), catalogs::ask_record(dice.below(8)));
     numbers.insert(dice.below(8));
