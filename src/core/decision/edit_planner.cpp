@@ -73,9 +73,10 @@ void EditPlanner::plan(Catalog& catalog, std::span<const Edit> edits) {
   const auto aliases_in = [&](const Edit& edit) {
     return catalog.has_runs_of_twins ? edit.places & table_.twins.aliases(edit.page) : 0;
   };
+  const std::size_t first_alias = steps_.size();
   for (const Edit& edit : catalog.has_runs_of_twins ? edits : edits.first(0)) {
     for (const unsigned at : SetBits{aliases_in(edit) & ~lone_in(edit)})
-      add_step_for_alias(prefix_id(edit.page, at), offer);
+      add_step_for_alias(prefix_id(edit.page, at), offer, first_alias);
   }
   const std::size_t first = steps_.size();
   unsigned count = 0;
@@ -120,12 +121,13 @@ void EditPlanner::add_twins(const Catalog& catalog, const EntrySet& entries, Off
   }
 }
 
-void EditPlanner::add_step_for_alias(PrefixId alias, OfferId offer) {
+// It may join a step from `first` on. An earlier one may stand for just another catalog's rest.
+void EditPlanner::add_step_for_alias(PrefixId alias, OfferId offer, std::size_t first) {
   effort::spend(1);
   const Twins::Home home = table_.twins.resolve(alias);
   const PrefixGroup ids = group_of(home.place);
   offer = named_at(offer, home, alias);
-  if (!steps_.empty() && steps_.back().offer == offer && steps_.back().ids.page == ids.page) {
+  if (steps_.size() > first && steps_.back().offer == offer && steps_.back().ids.page == ids.page) {
     steps_.back().ids.prefixes |= ids.prefixes;
   } else {
     steps_.push_back({ids, offer});

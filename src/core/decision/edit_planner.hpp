@@ -39,7 +39,7 @@ class EditPlanner {
   void load_catalog(Catalog& catalog, std::span<const Edit> edits) const;
   void add_twins(const Catalog& catalog, const EntrySet& entries, OfferId offer);
   void plan(Catalog& catalog, std::span<const Edit> edits);
-  void add_step_for_alias(PrefixId alias, OfferId offer);
+  void add_step_for_alias(PrefixId alias, OfferId offer, std::size_t first);
   OfferId named_at(OfferId offer, Twins::Home home, PrefixId alias);
   [[nodiscard]] RowId rest_of(const Step& step) const;
   [[nodiscard]] bool is_whole_rest(const Step& first) const;
