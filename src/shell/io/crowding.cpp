@@ -49,7 +49,8 @@ bool has_more_namesakes_on_a_core_than(int most, Census census) {
     CPU_AND(&shared, &shared, &ours);
     const double share = CPU_COUNT(&shared) / theirs;
     const double sample = census == Census::rough ? stride : share;
-    if (share == 0 || (unsampled += share) < sample) continue;
+    unsampled += share;
+    if (share == 0 || unsampled < sample) continue;
     unsampled -= sample;
     if (name_of_process(entry->path()) == own_name) room -= sample;
   }
