@@ -56,7 +56,7 @@ endforeach()
 foreach(seed 9000004939 9000036348)
   add_test(NAME sim_seed_${seed} COMMAND kestrel-sim campaign --route-server --first ${seed})
 endforeach()
-foreach(seed 9000019604 9000064988 7700055 7703003)
+foreach(seed 9000019604 9000064988 7700055 7703003 96000040046)
   add_test(NAME sim_seed_${seed} COMMAND kestrel-sim campaign --overlaps --first ${seed})
 endforeach()
 add_test(NAME sim_seed_1305110015
