@@ -302,11 +302,16 @@ The limits are the study's. No time went to disks.
 **Every target is missed, and every repair took longer than with e0211dd8.** Promise 2 broke in the partition, with 282 late withdrawals of up to about 16 s, against 2,060. Promise 3 broke in the cold start and the heal, whose tables were not yet right when its window ended.
 Routers lacked routes in the partition for 12,400 router-seconds, against 5,200. At rest the median machine is 21% busy, and loses another 6% to the hypervisor.
 
-**The heal is probably a real regression at this size.** The cold start cost 26% more processor time than 092710af's, for as many messages. Even if all of that is the machines, the heal took half as long again as e0211dd8's, and no machine lost over a third of that heal's time.
-In its first 45 s the cores were over 85% busy, and yet only 1.7 billion routes changed, against 14 billion in e0211dd8's first 45 s. The changes came just after the wave's limit of 45 s. What the daemons computed behind the gates was not profiled, and that is the next thing to do.
+**The heal looked like a regression at this size.** The cold start cost 26% more processor time than 092710af's, for as many messages. Even if all of that is the machines, the heal took half as long again as e0211dd8's, and no machine lost over a third of that heal's time.
+In its first 45 s the cores were over 85% busy, and yet only 1.7 billion routes changed, against 14 billion in e0211dd8's first 45 s. The changes came just after the wave's limit of 45 s. What the daemons computed behind the gates was not profiled in this run. [Later runs](leaks-from-a-wave.md) showed that they were fetching catalogs, which only this longer partition had let expire, so the two heals cannot be compared.
 [Among 2,000 daemons](ten-thousand.md#among-2000-daemons) a heal ends well within that limit, and is faster than before.
 
 The last routers of the cold start, the partition and the heal waited for a core. The return's waited 12 s for a hold while the cores were half idle, where 092710af's whole return took 4.2 s. The cut's waited for a session that ended by its hold timer.
 
 **The mesh survived the loss of a machine during a cut.** The machine was cut off from all others without warning, and the other 49 then passed their checks.
 Two daemons on one machine lost four healthy sessions in the cold start, when [their keepalives were up to 38 s late](ten-thousand.md#why-sessions-were-reset). One lab overran the heal's window by 24 s. It counted four more resets and all 12 false suspicions, and its examples are links of the cut member and the lost machine. It also gave the heal's last router as 139 s.
+
+## 10,000 daemons at the end
+
+With [sweeping waves and kept catalogs](leaks-from-a-wave.md), a first run took 82 s to start, 23 s for the partition and 22 s for the heal. It kept promise 2, and only the cold start broke promise 3.
+Two runs of e0211dd8 on the same machines and timing took 138, 39 and 65 s, and 99, 25 and 60 s.
