@@ -50,7 +50,10 @@ void Monitor::hear_marker(Socket& socket, const Transcript::Statement& statement
     for (const Prefix& prefix : statement.prefixes) brought_at_[prefix] = witness_.world.now();
     of_wave_.insert(statement.prefixes.begin(), statement.prefixes.end());
   }
-  if (statement.end > transcript.end_of_wave || statement.end <= transcript.end_of_mixture) {
+  // A router that wakes from a pause may have given up on the sender, whose routes then count too.
+  const bool may_be_given_up = was_busy && transcript.heard_busy_at < running_since_;
+  if (statement.end > transcript.end_of_wave || statement.end <= transcript.end_of_mixture ||
+      may_be_given_up) {
     for (const Prefix& prefix : statement.prefixes) count_change(prefix);
   }
   if (statement.is_busy) transcript.heard_outside = statement.is_outside;
@@ -100,6 +103,13 @@ void Monitor::count_change(const Prefix& prefix) {
   if (other_changes_.size() <= router_.output().order().sizes().large) return;
   of_wave_.insert(just_changed_.begin(), just_changed_.end());
   just_changed_.clear();
+}
+
+// So do the routes that must move because the link goes out of use, or returns.
+void Monitor::count_moves(const LiveSession& session) {
+  for (const auto& [prefix, attributes] : session.socket->in().transcript.heard) {
+    if (installed(prefix) != expected(prefix)) count_change(prefix);
+  }
 }
 
 // Only the router knows which changes it has taken out of a wave. One that sweeps takes along what
