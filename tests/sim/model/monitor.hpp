@@ -42,6 +42,8 @@ struct Witness {
   std::map<std::pair<Asn, Asn>, Relationship> relationships;
   // From then on, a route that has not changed must not be sent again.
   Instant repeats_forbidden_since = never;
+  Instant end_of_whims =
+      never;  // liars then stop asking unbidden, so that routers can come to rest
   std::function<void(RouterIndex)> on_route_change;
   std::map<Asn, Asn> second_numbers;  // to the first
   std::set<Asn> clients;              // of the route server, which makes them peers
@@ -96,6 +98,7 @@ class Monitor : private NeighborObserver, private TableObserver {
     const Neighbor* neighbor = nullptr;
     const NeighborPlan* plan = nullptr;
     Instant suspect_deadline = never;  // promise 2's for its routes, while its link is suspect
+    Instant outage_deadline = never;   // the first of those in this suspicion
     Instant quarantined_since = never;
     std::uint64_t export_rules = 0;  // their fingerprint
     std::function<bool(const Prefix&)> hides{};
@@ -137,6 +140,7 @@ class Monitor : private NeighborObserver, private TableObserver {
   void hear_marker(Socket& socket, const Transcript::Statement& statement);
   void excuse_others(const Transcript& delivering) const;
   void note_provenance(const Prefix& prefix);
+  void count_moves(const LiveSession& session);
   void count_change(const Prefix& prefix);
   void check_done(const LiveSession& session, std::uint8_t stage) const;
   [[nodiscard]] bool is_let_pass(const Prefix& prefix) const;
@@ -155,6 +159,7 @@ class Monitor : private NeighborObserver, private TableObserver {
                                              const Prefix& prefix) const;
   void check_last_resort(const LiveSession& session, const Prefix& prefix,
                          const Transcript::Told& told);
+  void note_end_during_outage(const Socket& socket, const Prefix& prefix);
   [[nodiscard]] Instant deadline_of(const Transcript::Told& told) const;
   [[nodiscard]] Instant latest_time_for(const Transcript::Told& told) const;
   void set_deadlines(const Prefix& prefix, const NeighborPlan* from, bool is_lost);
