@@ -12,19 +12,25 @@ A model that wrote none of these changes read them, and tried the fixes on real 
 | `test_aggregates.py`, `test_second_short_cut.py` | The first only gained assertions, and the second only lost a helper to the harness |
 | `tests/history/check/suspicion.cpp` | Looser by 1 s, with reason: a neighbor that pauses before TCP has resent looks as if the cut had gone on. Planted cases hold both sides of the limit |
 | `tests/sim/model/monitor_order.cpp`, for sweeping | Looser only where `Sizes::sweeps` is set, and no campaign in CI sets it |
+| the model's `note_end_during_outage` and `end_of_detection` | Each excuses one narrow case, and has a story. The latest time for a withdrawal does not grow |
+| the model's `count_moves` and `may_be_given_up` | Looser: more prefixes may count as part of a wave, and so may wait at its gates. Both follow from how a router counts a large change. Neither has a story of its own |
+| liars stop asking 30 s into `settle()` | A lighter workload, with reason: routers cannot be at rest while new questions arrive. Lies during the faults are unchanged |
+| the marked test of bug 816 | Replaced by a story without a mark, which is stricter |
 | `tests/sanitizer` | It calls the sanitizer's own operators, so it hides no report. It does not guard `malloc`, `new[]` or aligned `new`, so a fork could still meet a lock held there |
 
 ## Under the sanitizers
 
-The 17 new or changed real-time cases ran 20 times each at 101a901f, four to a core, and all 340 runs passed. So did 20 runs of `sanitizer_tests`.
+The 17 new or changed real-time cases ran 20 times each at 101a901f and again at 354f4e85, four to a core, and all 680 runs passed. So did 20 runs of `sanitizer_tests`.
+The eight cases for bugs 927, 1036, 1330 and 1331 all fail on 2545a932, given 12 s for each wait.
 
 ## Originated default routes (bugs 1330 and 1331)
 
 [A script](experiments/own_defaults_at_random.py) draws lines of three to five routers, in a full mesh or with a reflector. It varies the way of originating, ADD-PATH and `send_backup`, and may put BIRD or e0211dd8 among them.
 Providers then fail singly and all at once, between drains, reloads and upgrades. It follows the kernels' routes, and sends no packets.
 
-Of 160 networks, those that looped all had a drained provider or an e0211dd8 that originated a default ([bug 1360](bugs/1360-own-defaults-left-over.md)).
-96 of them also ran on 2545a932, but so many at once that the kernel fell behind by seconds. So 24 that had differed for the worse or looped were run again, with lists of 300 prefixes in place of 3,000.
+Of 160 networks, nine looped. Each had a drained provider or an e0211dd8 that originated a default ([bug 1360](bugs/1360-own-defaults-left-over.md)).
+In the 96 that were checked at every step, a full mesh with neither always had a way out while any provider offered one.
+Those 96 also ran on 2545a932, but so many at once that the kernel fell behind by seconds. So 24 that had differed for the worse or looped were run again, with lists of 300 prefixes in place of 3,000.
 In those, a router's way out was gained 231 times and lost 5 times, all 5 during a drain. A discard became a loop 9 times, and a loop a discard 6 times.
 
 ## Resetting a patient socket (bug 1036)
