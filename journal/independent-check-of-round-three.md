@@ -51,7 +51,7 @@ H is `kestrel-history`, and T is `together`. Both had kills, pauses, cuts in one
 
 ## Results
 
-The check ran from 1d1a5d67 to af7bf414, on 8 cores that mostly had two or three times as many campaigns as `fresh.py` gives them. It found two faults of the daemon, of which one is still open.
+The check ran from 1d1a5d67 to af7bf414, on 8 cores that mostly had two or three times as many campaigns as `fresh.py` gives them. It found two faults of the daemon, and both are mended.
 
 | check | campaigns | reported something | judged in the runs of `fresh.py` |
 | --- | --- | --- | --- |
@@ -68,7 +68,7 @@ The first seeds of those runs were 779875231, 533435963, 125339135, 686343404, 1
 | H `servers` 125339153: two suspicions for one cut | the checker's, and a known false alarm | The neighbor was paused 0.5 s after the cut, so it showed no fresh sign of life, as links.md describes. The checker allowed for a pause at the cut's end, and now also for one a second later. Planted records on either side of that second test it |
 | T 31, 33 and 533435972: a route was held past its deadline | the checker's | The fault's end was stamped after the route had rightly returned. A deadline now runs only while the fault is surely in force |
 | T 32 and 34: the same, by 0.1 to 2 s | the checker's, as far as the record shows | The daemons' logs show the sessions ending in time, while the scripted neighbor was reading a backlog at 500 routes a second. When the withdrawal was written is not recorded. The clock now stands still while the reader is behind |
-| T 314318243: an ADD-PATH client held a lost path for 20.7 s | the daemon's | [It is open](bugs/1301-lost-further-path-outlasts-a-stalled-kernel.md), and needs a kernel that stalls |
+| T 314318243: an ADD-PATH client held a lost path for 20.7 s | the daemon's | [It needed a kernel that stalls](bugs/1301-lost-further-path-outlasts-a-stalled-kernel.md), and is mended |
 | The same campaign: two sessions with BIRD ended | the host's | BIRD logged that its loop had stood still for 9.9 s. `history_test` was writing kernel tables beside the check, which its README warns against |
 | H `kernel` 314318242, and the kernel campaign of that `history_test`: unchanged routes were sent again | not traced | Both ran during those stalls, and the five promises held. In the examples, the repeat came over a deadline after the offer. Each seed held when it was played again without the other |
 

@@ -513,8 +513,8 @@ bool PathSender::await_successor(PrefixGroup ids, RowId row, std::size_t cell, P
   if (old.is_empty() || (pace != Pace::hunted && due_.works(old, row, first_of(ids)))) return false;
   if (!is_needed) {
     withdraw(ids, cell);
-  } else if (!waits_.has_deadline(row)) {
-    waits_.impose_deadline(row);
+  } else {
+    waits_.impose_deadline(row, static_cast<Slot>(old.source));
   }
   return is_needed;
 }

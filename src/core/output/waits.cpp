@@ -69,10 +69,15 @@ Waits::Verdict Waits::judge(RowId row, OfferId route) {
 }
 
 // We cannot see the moment of a cut, so the time counts from when its source was last heard.
-Waits::Second Waits::deadline_for(OfferId route) const {
-  const Source& source = table_.source_of(route);
+Waits::Second Waits::deadline_for(const Source& source) const {
   const Instant since = source.is_usable() ? now_ : source.last_heard;
   return second_of(std::max(since + source.grace - time_to_withdraw, now_ + least_wait));
+}
+
+void Waits::impose_deadline(RowId row, Slot source) {
+  const Second second = deadline_for(table_.sources[source]);
+  if (!has_deadline(row)) deadlines_[row] = {second};
+  deadlines_[row].second = std::min(deadlines_[row].second, second);
 }
 
 void Waits::limit_by_doubt(RowId row, Second second) {

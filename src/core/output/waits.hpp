@@ -70,7 +70,9 @@ class Waits : private RowFollower {
   void prefetch(RowId row) const { prefetch_line(&deadlines_[row]); }
   using Deadline = kestrel::Deadline;
   using Second = Deadline::Second;
-  [[nodiscard]] Second deadline_for(OfferId route) const;
+  [[nodiscard]] Second deadline_for(OfferId route) const {
+    return deadline_for(table_.source_of(route));
+  }
   // Call before those who are up to date with this route come to be owed the row. A deadline
   // counts only while someone holds a stale route.
   void start_deadline(RowId row, OfferId route);
@@ -81,7 +83,8 @@ class Waits : private RowFollower {
   // A wait has none while the route that was installed before it works. But a recipient that is set
   // aside may hold another.
   [[nodiscard]] bool has_deadline(RowId row) const { return !works(row, deadlines_[row].held); }
-  void impose_deadline(RowId row) { deadlines_[row] = {deadline_for(deadlines_[row].held)}; }
+  // For a recipient that holds a dead route of this source's.
+  void impose_deadline(RowId row, Slot source);
   // The holders whom a last resort must spare, since the routes that they hold have time left.
   SlotMask with_time_left(RowId row, Bank bank);
   [[nodiscard]] bool has_cohorts() const { return !cohorts_.empty(); }
@@ -135,6 +138,7 @@ class Waits : private RowFollower {
   static Second second_of(Instant time) {
     return static_cast<Second>(time.time_since_epoch() / Seconds{1});
   }
+  [[nodiscard]] Second deadline_for(const Source& source) const;
   [[nodiscard]] bool works(RowId row, OfferId held) const;
   [[nodiscard]] bool is_overdue(RowId row, Deadline deadline) const {
     return deadline.second <= second_ && !works(row, deadline.held);
