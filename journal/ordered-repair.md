@@ -372,7 +372,7 @@ A model that wrote none of the order tested it on six cores, while compilers kep
 Drains, a leaving aggregate, prefix limits, graceful restarts and upgrades in a wave did no harm. With the fix and 40% of 100 routers on e0211dd8 itself (find 6), two partitions took 0.57 and 0.60 s, against 0.52 and 0.53 for 4b15e60b.
 
 **An idle mesh with 10 ms links** makes no wave in the simulator, so every event of three shapes took exactly as long as without the order.
-Single real runs of 60 daemons agreed within about a tenth, except two partitions of 1.3 and 1.6 s, against 1.1 and 1.0. Other programs were using those cores, and the cause was not traced.
+Single real runs of 60 daemons agreed within about a tenth, except two partitions of 1.3 and 1.6 s, against 1.1 and 1.0. [Both builds have such partitions](counting-kestrels.md#the-idle-meshs-partitions-are-no-slower).
 
 **In the filtering chain, the order costs time.** 250 daemons ran on two cores, with `--members 64 --prefixes 100000 --seed 9158`. Three builds ran side by side, and changed cores between runs.
 Cells are seconds, and then millions of messages. Promise 2 allows 14 s.
@@ -391,7 +391,7 @@ The fourth row is the one to try next. It was not taken, since its two runs say 
 **Rule 6 stays.** Standard BGP has no waves, and [broke promise 2 without it](giving-way.md#the-result) among 1,000 daemons.
 One pair of runs with 125 daemons on one core and 600,000 prefixes kept the promise either way. Its partition took 8.5 s and 5.8 million UPDATEs with the rule, and 9.0 s and 8.4 million without. Only the first made withdrawals of last resort, 970 of them.
 
-About 8,000 fresh seeds in all modes found two faults of the monitor, and three failures that 4b15e60b has too. One later seed is open: in `campaign --first 93000000`, a router withdraws a working route 3 s after a cut link has returned.
-That breaks no promise. The limit of 5 s after a failure likely outlives the failure.
+About 8,000 fresh seeds in all modes found two faults of the monitor, and three failures that 4b15e60b has too. One later seed failed: in `campaign --first 93000000`, a router withdraws a working route 3 s after a cut link has returned.
+That was [the monitor's fault](simulator-seeds.md#fresh-seeds-after-2545a932), and not the order's.
 
 Still to do: measure this form among 2,400 daemons, and trace the slow new prefixes of a cold start.

@@ -76,3 +76,33 @@ All are open. Each was traced by printing every router's choices for the failing
 | `--route-server` 8100195118 | Under 1 ms after r4 asked for a refresh, and at a reload, the monitor found r0 late by 4.3 s with a route for r4. It counts from r0's last change of that route, which came before their session. Whether the router or the monitor is wrong is not known. It fails at 0b9a948f too |
 
 `--meds` 920038, 921127, 7710010 and 7710092 also fail, at 350067ea and after it. They were not traced. Three never settle, and in 921127 a router's last UPDATE is not its choice, which is how the check words a flap that it catches between the two.
+
+## Fresh seeds after 2545a932
+
+Fresh seeds ran in 19 to 25 combinations of options while the fixes below were made. Those that take seconds for a seed got only some dozens.
+
+| seeds from | the build | seeds | failures |
+| --- | --- | --- | --- |
+| 94000000000 | 2545a932 | 7,666 | 7 |
+| 95000000000 | with three changes to the monitor | 16,082 | 5 |
+| 96000000000 | with the fixes of 816, 927 and 1311 | 5,737 | 3 |
+| 97000000000 | with those of 1310 and 1312 | 6,322 | 0 |
+| 98000000000 and 99000000000 | with sweeping waves | 5,851 | 1 |
+
+The table of causes also has the seeds that were open before.
+
+| seeds | cause |
+| --- | --- |
+| `--meds` 94000082028 | [1310](bugs/1310-a-twins-withdrawal-is-lost.md), fixed |
+| `--overlaps` 96000040046 | [1312](bugs/1312-a-stay-lasts-too-long.md), fixed |
+| `--reloads --route-server` 8100015000, 95000011001 and 99000019000 | [816](bugs/816-old-deadline-withdraws-a-clients-route.md). The last still fails |
+| `--route-server --upgrades` 96000028056 | [1313](bugs/1313-an-upgrade-sweeps-routes-into-a-wave.md), open |
+| `--aggregates --features` 96000101053 | Open, and on 4b15e60b too. A new own route inside an aggregate waited over 2 s for a neighbor that could not be heard. The cause was not found |
+| `--meds` 91028289 and 91027272 | [156 at borders of other makes](meds.md#the-seeds-that-no-longer-settle), open. In each, such a client alternates between two eBGP routes, and its reflector follows |
+| `--meds` 920038, 921127, 7710010, 7710092, 94000082002, 94000101010 and 95000044007 | Likely the same. Each passes once all clients decide as Kestrel does, as do the two above |
+| 93000000 | The monitor. A route was replaced during a cut, and so kept that cut's deadline, as the manual says. The monitor counted from the link's return |
+| `--quick-bfd --rests` 91032074, 94000057072 and 94000076028 | The monitor. A resting BFD stopped just before a cut, and the monitor allowed only the 2 s of a link without BFD |
+| `--features` 94000040097 and 95000040030 | The monitor. Routes that stay when a link's state changes count towards a wave, and it did not count them |
+| `--overlaps --compare` 95000008003 | The monitor. After its own pause, a router had given up on a busy neighbor, whose routes then began a new wave |
+| `--overlaps` 94000121040 | Not traced. It has the symptom of those three, and passed after their fixes |
+| `--liars --compare` 95000005007 | The liars. The end of a poor link restarted their questions, so one was open when promise 3 was checked |

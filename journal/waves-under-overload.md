@@ -116,7 +116,7 @@ No small change helped the chain. These are the cold start's seconds, to compare
 | a packed host skips the overload's count of daemons | 7 to 9 | 43.2; 27.7; 30.9 |
 | no count of daemons at all | 7 to 9 | 45.3; 33.6; 29.1 |
 
-So the counts, which read `/proc`, were a wrong guess. Slices of the table are the most promising way to fill the idle cores. The filtering chain was not run again.
+So the counts, which read `/proc`, seemed a wrong guess, but [a profile gave them a tenth of the time](counting-kestrels.md#the-crowded-chain-still-starts-slowly). Slices of the table are the most promising way to fill the idle cores. The filtering chain was not run again.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # An old deadline withdrew a route server's route (816)
 
-**Fixed.**
+**Partly fixed.** Seed 99000019000 still shows the same symptom, and was not traced. It was one of 80 fresh seeds of that kind after the fix.
 
 **Found by:** the simulator, with `--reloads --route-server` and seeds 8100015000 and 95000011001. The first fails alike at 0b9a948f.
 
