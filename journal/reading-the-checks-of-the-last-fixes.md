@@ -10,4 +10,4 @@ A model that wrote none of these changes read them. None moves the latest time o
 | Liars stop asking 30 s into `settle()` | That is a change of workload. They were meant to stop 30 s after the last fault, and the end of a penalty restarted that time. Their other lies go on. |
 | `is_let_pass` and `end_of_gates` | They differ only where `Sizes::sweeps` is set, and follow that rule. |
 | `suspicion.cpp` in the history check | One more suspicion is allowed if the neighbor is paused a second after a cut, before TCP's next try. Planted records stand on both sides of that second. |
-| The marked test of bug 816 | The bug is mended, and a story without a mark replaces it. |
+| The marked test of bug 816 | Its seed now passes, and a story without a mark replaces it. Another seed still shows the bug. |
