@@ -96,7 +96,8 @@ Somebody who had not written the rule ran it in the simulator (`--sweeps`) and o
 | A router owed an answer 60 s after the last fault | Seed 130 of `--liars --sweeps` | Nothing. A liar asks for 30 s after its last route, and that wave lasted until 39 s, so this is probably the test's doing |
 
 The other 1,954 seeds passed, with storms, reloads, upgrades, liars, features, aggregates and route servers. They run without a packed host's catalogs and BFD.
-**The longer patience has the same weakness without sweeping,** though only for a wave's own rows. With it alone, 2 of 300 seeds with liars left a forbidden route for over the hold time plus 5 s, and one left a question unanswered. These were not traced, and the rules for other hosts were left alone.
+**The longer patience had the same weakness without sweeping,** though only for a wave's own rows. With it alone, 3 of 300 seeds with liars left a forbidden route for over the hold time plus 5 s. So both exceptions hold under every overload, and none of those seeds does that now.
+One of them then leaves a question unanswered for longer than the monitor allows. An answer follows the stopped news of its path, so the long wave is the likely cause. That was not traced.
 
 Four meshes of 130 daemons each ran on one core, and all passed the lab's checks. Every mesh had churn, which is a reload of the origin.
 

@@ -18,8 +18,8 @@ SlotMask Outbox::could_loop_with(RowId row) const {
 // Withdrawals wait too, or each would set its recipient trying backups that are about to go. But a
 // deadline passes every gate.
 void Outbox::stop_at_gates(RowId row, Ruling& ruling) {
-  const bool sweeps = gates_.order().sizes().sweeps;
-  if (!gates_.of_wave().has(row) && !sweeps) {
+  const Order::Sizes& sizes = gates_.order().sizes();
+  if (!gates_.of_wave().has(row) && !sizes.sweeps) {
     if ((ruling.announce & ~holdings_[row].holders) != 0) stopped_.adding.add(row);
     return;
   }
@@ -29,8 +29,9 @@ void Outbox::stop_at_gates(RowId row, Ruling& ruling) {
   if (due == 0) return;
   if ((due & holdings_[row].holders) != 0 && waits_.is_pressing(row))
     due &= ~holdings_[row].holders;
-  // No deadline ends the wait of a route that is our own, or that works but has become forbidden.
-  if (sweeps && (due & holdings_[row].holders) != 0) {
+  // An overloaded host's waves are long, and no deadline ends the wait of a route that is our own,
+  // or that works but has become forbidden.
+  if (sizes.stretch > 1 && (due & holdings_[row].holders) != 0) {
     const OfferId held = waits_.held(row);
     if (held != OfferId::none && table_.offers.source_of(held) == local_slot)
       due &= ~holdings_[row].holders;

@@ -296,6 +296,18 @@ TEST_F(OverloadedCarrier, AWithdrawalWaitsNoLongerThanOnOtherHosts) {
               AllOf(Gt(2s), Le(10s)));
 }
 
+TEST_F(OverloadedCarrier, NoWaveKeepsRoutesThatHaveBecomeForbidden) {
+  const RouterIndex peer = net.add_router(Asn{700});
+  net.peer(carrier, peer);
+  net.sell_transit(peer, shop);
+  announce_many(shop);
+  net.settle();
+  keep_gates_closed();
+  net.edit(carrier, peer).imports = {{.preference = 1000}};
+
+  EXPECT_LT(time_until([&] { return !net.route(top, prefix_of(shop, 1)); }), 500ms);
+}
+
 struct PackedCarrier : Carrier {
   PackedCarrier() : Carrier{Order::Sizes::on_a_packed_host().under_overload()} {}
 };
