@@ -21,6 +21,7 @@ A model that wrote none of these changes read them, and tried the fixes on real 
 ## Under the sanitizers
 
 The 17 new or changed real-time cases ran 20 times each at 101a901f, 354f4e85 and ca6fc78e, four to a core, and all 1,020 runs passed. So did 20 runs of `sanitizer_tests`.
+`test_a_silent_sources_path_goes_in_time` came last, and passed 20 of 20 too. It waits exactly as long as promise 2 allows.
 The eight cases for bugs 927, 1036, 1330 and 1331 all fail on 2545a932, given 12 s for each wait.
 
 ## Originated default routes (bugs 1330 and 1331)
