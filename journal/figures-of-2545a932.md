@@ -52,6 +52,14 @@ The kernel's share rose from 28–30% to 32–36%. These runs were not profiled.
 | partition, 1.5 | 3.7 | The cost of each route, and detection on busy cores | 108 CPU-s are 3.4 s of every core. The last link is detected after 1.8 to 2.1 s |
 | heal, 2 | 4.7 | The cost of each route | 141 CPU-s are 4.4 s of every core, for 1.5 times the fewest prefixes |
 
+## Beside the first version
+
+fdfec6d cannot generate a partition, but its lab can play one. So the lab of 2545a932 wrote each scenario (`--generator`), and each commit's own lab ran it. The first version had `--bfd`, and its lab does not say where the time goes or look for false suspicions.
+
+**With 2,400 daemons, the first version was stopped after 380 s.** Its partition had taken 73 s, which breaks promise 3, and a healthy session had been reset. The size was then halved, and nothing between the two was tried.
+With 1,200 it broke promise 2 in every run, with 0.3 to 1.0 million late withdrawals, and needed 48.3 to 50.7 GiB. 2545a932 kept all five promises in 22.3 to 22.4 GiB, and no time was stolen. Neither reset a healthy session.
+Its cold start sends 4 to 5 million messages, against 677 to 726 million. [The file](figures/first-version.csv) has every event.
+
 ## One large router
 
 The table is the real one, so these loads have no seed. To save time, four loads of e0211dd8 ran side by side, with two cores for each router and two for its neighbors, beside BIRD and FRR.
