@@ -119,7 +119,7 @@ A packed host now keeps its unused catalogs, unless memory is short or all catal
 
 The price is that a packed host, and any neighbor of its daemons, keeps a leak's catalogs until others replace them. An upgrade forgets how many were in use, so the upgraded daemon drops them as before.
 
-The heal of the 10,000 took 87 s with neither change. Keeping catalogs alone gave 36 s and sweeping alone 72 s, both in the trial build above. [Together they give about 22 s](where-the-time-goes.md#10000-daemons-at-the-end), on other machines.
+The heal of the 10,000 took 87 s with neither change. Keeping catalogs alone gave 36 s and sweeping alone 72 s, both in the trial build above. [Together they give about 23 s](where-the-time-goes.md#10000-daemons-at-the-end), on other machines.
 
 ## What is left
 

@@ -126,3 +126,5 @@ The guess was right, and [there were two more causes](leaks-from-a-wave.md).
 
 9. Do the 10,000 keep promise 2, and heal within 60 s, if waves sweep and catalogs are kept? Are their repairs faster than e0211dd8's when both heal equally late? Both run in turn on one set of 50 machines.
 10. How many daemons can such machines carry and keep all five promises? A second set of 50 runs smaller meshes.
+
+[They keep promise 2 and heal in about 23 s, and 6,000 keep all five](where-the-time-goes.md#10000-daemons-at-the-end).

@@ -313,5 +313,63 @@ Two daemons on one machine lost four healthy sessions in the cold start, when [t
 
 ## 10,000 daemons at the end
 
-With [sweeping waves and kept catalogs](leaks-from-a-wave.md), a first run took 82 s to start, 23 s for the partition and 22 s for the heal. It kept promise 2, and only the cold start broke promise 3.
-Two runs of e0211dd8 on the same machines and timing took 138, 39 and 65 s, and 99, 25 and 60 s.
+Commit 578b3885 has [sweeping waves and kept catalogs](leaks-from-a-wave.md). It and e0211dd8 ran three times each on one set of 50 two-core machines, in the order old, old, new, old, new, new.
+The machines are in two sites with 40 ms and 0.1% loss between them, and their speeds differ by up to a factor of two. Both commits heal 140 s after the partition, when e0211dd8's catalogs have expired.
+
+```sh
+kestrel-lab generate mesh --seed 9740 --routers 10000 --prefixes 900000 --set-size 6.5 \
+    --heavy-tail --ipv6 0.2 --multi-origin 0.02 --churn 10 --churn-seconds 4 --brief --cut partition
+kestrel-lab run mesh --start-window 240 --check-window 135 --hosts ...
+```
+
+| seconds until clean | e0211dd8 | 578b3885 | target |
+| --- | --- | --- | --- |
+| cold start | 138, 99, 148 | 81, 77, 77 | 45 |
+| partition | 39, 25, 59 | **88**, 24, **90** | 12 |
+| the partition, for 90% of the routers | 38, 23, 27 | 25, 23, 22 | |
+| heal | 65, 60, 62 | 26, 20, 23 | 18 |
+| late withdrawals, which break promise 2 | 1,194, 30, 30 | none | none |
+| healthy sessions reset | 5, 0, 3 | none | none |
+| working links suspected | 0, 15, 195 | 85, 0, 140 | none |
+| the median machine's load at rest, % | 27, 29, 30 | 18, 17, not taken | 15 |
+
+**The 10,000 now keep promises 1, 2 and 4, but every cold start breaks promise 3, and every target for time and load is missed.** No run exercises promise 5. Memory was 239 GiB, against 250.
+
+**By the lab's count, two partitions broke promise 3 as well.** In both, 49 machines were clean after 26 and 24 s. A minute later, while the lab read the tables, the hypervisor took nearly all of the remaining machine's time for a few seconds.
+Some of its links were then suspected, and a route changed there. The other false suspicions also coincide with one machine's stall, and in the last run that came just after files had been copied to the machines. The 59 s of e0211dd8 ended with a false suspicion too.
+A run between the first two, before the review's fixes, took 82, 23 and 22 s with no suspicion.
+
+Cells are medians for the new commit, and the partition's last router is that of the undisturbed run. The limits are the lab's count. No time went to disks, and the kernel's share includes sending and the tunnels.
+
+| event | limit, s | half | 90% | last | CPU-s (e0211dd8) | cores: computing / kernel / idle / stolen | a daemon waits for a core / sleeps | billions of prefixes sent / fewest | the last router waited for: detection, a hold, a core |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 4.0 | 70 | 76 | 77 | 3,354 (6,024) | 31/36/25/8 | 42/57 | 31 / 17 | 0, 35, 41 |
+| partition | 0.64 | 20 | 23 | 24 | 1,168 (1,861) | 37/38/15/9 | 43/56 | 16 / 11 | 10, 8, 6 |
+| heal | 0.64 | 16 | 19 | 23 | 908 (3,015) | 35/35/20/9 | 40/60 | 18 / 11 | 0, 6, 16 |
+
+The last routers did 0.7 to 2.5 times the mean work, and none ran for over 0.4 s. They were last because they waited for others.
+
+| target | what stands in the way | the measurement |
+| --- | --- | --- |
+| cold start | Processor time, over half of it in the kernel. The order also leaves cores idle | The cores work for 51 s of the first 76, and idle for 19. With no idle time it would still take about 57 s |
+| partition | Processor time, and a session that ends only by its hold timer | The cores work for 17 s of the first 23. The last router waited 10 s for that session |
+| heal | Processor time, and the idle cores | The cores work for 13 s of the first 19 |
+| rest | Packets through tunnels, [as before](#10000-daemons-on-packed-hosts) | 17 to 18%, which was not divided again |
+| a carrier's cut, and the loss of a machine | Neither was repeated | [They took 11 and 25 s](#10000-daemons-with-longer-windows) with 1c40577d. The cut's target is 4 |
+
+### The largest mesh that keeps all five promises
+
+**6,000 daemons on such machines, which is 60 on each core, kept all five promises in three runs of three.** 7,000 broke promise 3 in their cold start.
+These ran on a second set of 50, with the same seed, `--cut partition,carrier`, and windows of 95 and 55 s. The heal again came after 140 s, and three routers were killed and restarted at the end. No session was reset.
+
+| daemons | cold start | partition | heal | a carrier's cut | the restart | working links suspected |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5,000 | 35 | 8.7 | 20 | 6.9 | 4.1 | 5 |
+| 6,000 | 41, 44, 44 | 13, 12, 38 | 27, 29, 30 | 5.7, 4.9, 5.8 | 6.4, 30, 8.1 | 0, 29, 2 |
+| 7,000 | **61** | 23 | 37 | 7.5 | 29 | 38 |
+| 6,000, with 0e6a65ce on the first set | 48 | 14 | | | | 86 |
+
+The lab fails a run for any false suspicion, so only the first of the 6,000 passed all its checks. The 38 s, and the restarts of 30 and 29 s, each ended just after a late suspicion.
+The 5,000 and the 7,000 ran just before 578b3885. Commit 0e6a65ce lets forbidden routes' withdrawals pass the gates on these hosts too. Its one short run was a tenth slower, which may be that or the machines.
+
+These hosts are not packed, so their waves do not sweep and their catalogs expire. **The 7,000 therefore heal more slowly than the 10,000.** A lower bound for packing would probably raise the largest mesh, but was not tried. All these runs took 196 core-hours.
