@@ -112,7 +112,8 @@ void judge_own_account(const Record& record, const Timeline& timeline, const Eve
         return paused.contains(time) &&
                paused.contains(std::max(time, cut.from + (record.settings.hold() * 2 / 3)));
       };
-      if (is_hidden_at(cut.until) || is_hidden_at(cut.until + time_to_resend)) ++hidden_pauses;
+      const Millis resent_at = cut.until == forever ? forever : cut.until + time_to_resend;
+      if (is_hidden_at(cut.until) || is_hidden_at(resent_at)) ++hidden_pauses;
     }
     if (count <= cuts + hidden_pauses) continue;
     findings.broke(Rule::false_suspicion, neighbors.millis(), [&] {
