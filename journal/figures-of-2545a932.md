@@ -11,6 +11,8 @@ python3 bench/plot.py journal/figures/makes.csv transfer border "border: resend"
 
 ## Where the time goes among 2,400 daemons
 
+These runs are in `mesh-2545a932.csv`. [Later ones](#the-2400-again-at-74389665) replace them in the manual.
+
 The lab of 2545a932 ran both daemons, on Linux 6.18, with a fresh seed for each pair. Every run kept all five promises, with no reset, false suspicion or last resort. Memory was 46.5 to 46.7 GiB, against 47.0 to 47.4.
 Cells are medians for 2545a932, each column by itself. Shares are percentages up to the 90%, the kernel's includes sending, and no time went to disks. [The limits](where-the-time-goes.md#how-the-limits-are-counted) leave out detection.
 
@@ -51,6 +53,29 @@ The kernel's share rose from 28–30% to 32–36%. These runs were not profiled.
 | worst cut, 0.6 | 1.8 | Detection, and the cost of small messages | The carrier's last link is detected after 0.4 to 0.9 s. The cuts' 30 to 65 CPU-s are 0.9 to 2 s of every core, a third of it in the kernel |
 | partition, 1.5 | 3.7 | The cost of each route, and detection on busy cores | 108 CPU-s are 3.4 s of every core. The last link is detected after 1.8 to 2.1 s |
 | heal, 2 | 4.7 | The cost of each route | 141 CPU-s are 4.4 s of every core, for 1.5 times the fewest prefixes |
+
+## The 2,400 again, at 74389665
+
+Several fixes followed 2545a932. One stops daemons from counting the host's processes again at the start of each repair, which was the suspect for the dearer cuts. So the main job ran again, on another machine and with the seeds 74631 to 74633, and **the manual gives these figures.**
+The commit that was built is 187dcdf9, whose sources are those of 74389665. Every run kept all five promises, with no reset, false suspicion or last resort, and under 1% was stolen. Memory was 45.9 to 46.5 GiB, against 46.3 to 47.3.
+
+| event | limit, s | half | 90% | last | CPU-s | cores: computing / kernel / idle | a daemon waits for a core / sleeps | the last router's seconds: detection / redial / hold / a core | million prefixes sent / fewest | last in each pair, e0211dd8 → 74389665 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cold start | 2.98 | 14.6 | 15.14 | 15.3 | 471 | 72 / 26 / 2 | 76 / 22 | 0 / 0.14 / 0.13 / 14.85 | 5888 / 4280 | 20.64 → 15.57; 17.01 → 15.15; 16.65 → 15.3 |
+| carrier's cut | 0.06 | 0.73 | 0.85 | 0.95 | 23 | 51 / 29 / 20 | 50 / 49 | 0.51 / 0 / 0 / 0.31 | 498 / 340 | 1.32 → 0.93; 1.72 → 0.95; 2.14 → 1.06 |
+| carrier's return | 0.06 | 0.89 | 0.92 | 0.96 | 15 | 35 / 15 / 50 | 15 / 84 | 0 / 0.58 / 0 / 0.3 | 537 / 419 | 1.54 → 0.99; 1.05 → 0.96; 0.89 → 0.94 |
+| large member's cut | 0.07 | 0.79 | 0.86 | 0.96 | 23 | 50 / 27 / 24 | 59 / 40 | 0.39 / 0 / 0 / 0.45 | 453 / 442 | 2 → 0.98; 0.96 → 0.96; 1.88 → 0.83 |
+| large member's return | 0.07 | 0.68 | 0.73 | 0.8 | 16 | 41 / 17 / 42 | 43 / 56 | 0 / 0.27 / 0 / 0.46 | 1220 / 438 | 1.08 → 0.8; 1.66 → 0.86; 0.22 → 0.38 |
+| partition | 0.4 | 3.06 | 3.16 | 3.51 | 99 | 75 / 18 / 6 | 73 / 26 | 1.38 / 0 / 0.18 / 1.79 | 2911 / 2216 | 4.13 → 3; 3.65 → 3.62; 4.53 → 3.51 |
+| heal | 0.4 | 3.32 | 3.5 | 3.66 | 108 | 79 / 18 / 3 | 77 / 22 | 0 / 0.08 / 0.14 / 3.13 | 4449 / 2768 | 5.25 → 3.54; 6.65 → 3.66; 5.12 → 4.14 |
+| a router's crash | 0.08 | 0.57 | 0.75 | 0.84 | 23 | 68 / 27 / 5 | 60 / 38 | 0.04 / 0 / 0 / 0.64 | 659 / 562 | 1.49 → 0.84; 1.23 → 0.79; 1.66 → 0.87 |
+| its restart | 0.08 | 0.58 | 0.67 | 0.78 | 20 | 61 / 27 / 11 | 48 / 51 | 0 / 0.03 / 0 / 0.55 | 633 / 601 | 1.46 → 0.78; 1.15 → 0.81; 1.12 → 0.71 |
+
+**The cuts are no longer dearer.** The large member's took 20 to 24 CPU-s, against 22 to 38. The fixes were not measured one by one. The last router is earlier than with e0211dd8 mainly because the tail has gone, and the half is about the same.
+The large member's return is later for half of the routers in every pair, 0.30 to 0.75 s against 0.16 to 0.36.
+
+**Every target is still missed, for the same reasons.** The cold start's 471 CPU-s are 14.7 s of every core, against a target of 8. The partition's 99 are 3.1 s against 1.5, and the heal's 108 are 3.4 s against 2.
+The worst cut takes 0.96 to 1.06 s against 0.6. Detection takes 0.35 to 0.58 s of a cut, and its 20 to 28 CPU-s are 0.6 to 0.9 s of every core.
 
 ## Beside the first version
 
