@@ -71,7 +71,7 @@ The commit that was built is 187dcdf9, whose sources are those of 74389665. Ever
 | a router's crash | 0.08 | 0.57 | 0.75 | 0.84 | 23 | 68 / 27 / 5 | 60 / 38 | 0.04 / 0 / 0 / 0.64 | 659 / 562 | 1.49 → 0.84; 1.23 → 0.79; 1.66 → 0.87 |
 | its restart | 0.08 | 0.58 | 0.67 | 0.78 | 20 | 61 / 27 / 11 | 48 / 51 | 0 / 0.03 / 0 / 0.55 | 633 / 601 | 1.46 → 0.78; 1.15 → 0.81; 1.12 → 0.71 |
 
-**The cuts are no longer dearer.** The large member's took 20 to 24 CPU-s, against 22 to 38. The fixes were not measured one by one. The last router is earlier than with e0211dd8 mainly because the tail has gone, and the half is about the same.
+**The cuts are no longer dearer.** The large member's took 20 to 24 CPU-s, against 22 to 38. The fixes were not measured one by one. In the cuts, the last router is earlier than with e0211dd8 mainly because the tail has gone, and the half is about the same.
 The large member's return is later for half of the routers in every pair, 0.30 to 0.75 s against 0.16 to 0.36.
 
 **Every target is still missed, for the same reasons.** The cold start's 471 CPU-s are 14.7 s of every core, against a target of 8. The partition's 99 are 3.1 s against 1.5, and the heal's 108 are 3.4 s against 2.
