@@ -70,3 +70,24 @@ The sanitized system tests then waited for 18 cores while the sanitized simulato
 
 A whole run of 2df59e4f from empty folders took 1,661 s, which misses the target of 25 minutes. Lint, with 495 s on 14 cores, held up the history checks. So the sanitized build now gets 28 cores, and lint 24 after it.
 The sanitized simulator took 505 s on 14 cores, and the sanitized system tests 347 s on 18. [One of those failed](bugs/1032-few-losses-wait-on-a-busy-host.md).
+
+## What keeps it above 25 minutes
+
+A run of 349af500 from empty folders took 1,866 s, against 46 minutes at e0211dd8. **That misses the target of 1,500 s.**
+
+| stage | from second | seconds | cores | cores in use |
+| --- | --- | --- | --- | --- |
+| build; 1,000 daemons | 1; 92 | 91; 51 | 32 | 22; 9 |
+| the sanitized build | 143 | 182 | 28 | 19 |
+| `alone` | 143 | 241 | 4 | 0.8 |
+| lint | 325 | 281 | 24 | 22 |
+| the simulator and the unit tests; sanitized | 325; 773 | 217; 982 | 4; 8 | 3.7; 6.9 |
+| the build for threads; its tests | 384; 773 | 201; 270 | 4; 6 | 3.7; 1.3 |
+| `heavy` | 585 | 368 | 8 | 3.1 |
+| the history check; sanitized | 606 | 137; 167 | 10; 14 | 2.2; 6.6 |
+| the fuzzers | 743 | 132 | 10 | 8.3 |
+| the system tests; sanitized | 1,043; 1,385 | 342; 366 | 24 | 9.4; 12 |
+| the lab; sanitized | 1,751 | 113; 115 | 6 | 0.5; 1.4 |
+
+The stages compute for about 32,000 core-seconds, which is 1,000 s of all 32 cores. The rest is waiting in real time. The stages that use Linux's routing lock run one after another, and take 1,400 s by themselves.
+Putting [four tests on a core](chance-failures.md#four-tests-to-a-core) saved two minutes, and failed three times in about five runs. Running the lab's stages earlier would save about 115 s, which is not enough, and was not tried.

@@ -117,3 +117,9 @@ Every network namespace has its own `/proc/sys/net/ipv4`, and all of those share
 That chain was long because the machine had over 2,000 dead namespaces, each kept by a socket that a killed daemon had left. That is the daemon's fault, [1036](bugs/1036-a-crash-leaves-a-socket-for-weeks.md).
 One first lookup took 2.5 to 183 ms, and 0.1 ms once the cache had been emptied. It explains why that stage got slower with each run (485, 504 and 575 s), and why it passed on a fresh machine.
 The wrong guesses were the hypervisor, the clean-up of namespaces, and the daemon's count of processes. No test was changed.
+
+With that fix and an emptied cache, the same stage took 342 s. In a whole run of CI the probe woke late 52 times, and by 0.62 s at worst, where that stage alone had shown 5,438.
+
+## An overflow in a checker
+
+A run of CI on 349af500 failed the sanitized history check, and nothing else. The checker added a second to the end of a cut that never ends, which UndefinedBehaviorSanitizer reports. That was no chance failure, and is mended.
