@@ -89,5 +89,5 @@ A run of 349af500 from empty folders took 1,866 s, against 46 minutes at e0211dd
 | the system tests; sanitized | 1,043; 1,385 | 342; 366 | 24 | 9.4; 12 |
 | the lab; sanitized | 1,751 | 113; 115 | 6 | 0.5; 1.4 |
 
-The stages compute for about 32,000 core-seconds, which is 1,000 s of all 32 cores. The rest is waiting in real time. The stages that use Linux's routing lock run one after another, and take 1,400 s by themselves.
+The stages compute for about 32,000 core-seconds, which is 1,000 s of all 32 cores. The rest is waiting in real time. `alone`, `heavy` and both kinds of system tests share Linux's routing lock, so they run one after another, and take 1,317 s by themselves.
 Putting [four tests on a core](chance-failures.md#four-tests-to-a-core) saved two minutes, and failed three times in about five runs. Running the lab's stages earlier would save about 115 s, which is not enough, and was not tried.
