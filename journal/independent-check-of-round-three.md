@@ -94,3 +94,7 @@ The first version of T missed `slow` and `reset`. Suspicion withdraws a cut link
 | `test_distant_reflectors_flap_in_step.py` | It waits up to 60 s for 3 s of rest, where it slept for 60 s. It also requires the one stable state, in three cases, so it is as strict. |
 | `test_routes_of_a_crash_under_another_protocol_are_cleaned` | It asks of `--clean-kernel` what it asked of a sweep that has been deleted. The assertion is the same. |
 | `test_rules_beyond_the_limit_wait` | It now requires exact counts from `plan`, which is stricter. |
+
+## After the last fix
+
+`fresh.py` ran again on 5152381b, which has the last change to the daemon, with 24 otherwise idle cores and e0211dd8 in the mesh. All 47 campaigns held: 24 of H and 23 of T, with seeds from 284553968.
